@@ -174,6 +174,7 @@ func (h *history) drawEntry() Entry {
 	}
 	if h.random.IntN(4) == 0 {
 		entry.TTL = time.Duration(1+h.random.IntN(100)) * testCutInterval
+		entry.TTLDelay = time.Duration(entry.Checksum%2*(entry.Checksum%23)) * testCutInterval / 2
 	}
 	return entry
 }
@@ -219,7 +220,9 @@ func (h *history) publishCut(entries ...Entry) {
 	state := maps.Clone(h.states[h.getNewest()])
 	for key, entry := range state {
 		if entry.TTL > 0 {
-			entry.TTL = max(entry.TTL-testCutInterval, time.Nanosecond)
+			total := max(entry.TTL+entry.TTLDelay-testCutInterval, time.Nanosecond)
+			entry.TTL = min(entry.TTL, total)
+			entry.TTLDelay = total - entry.TTL
 			state[key] = entry
 		}
 	}

@@ -32,6 +32,8 @@ type Entry struct {
 	IsDeleted, IsEphemeral bool
 	// TTL is what remained at the cut, or zero for none. In a tombstone of a base it is the remaining retention.
 	TTL time.Duration
+	// TTLDelay is the age that passes after the cut before TTL runs down. A reader of release 0.5 sees their sum as the TTL.
+	TTLDelay time.Duration
 	// Checksum is copied from the record in the cluster. It covers the record's stored bytes, not Value.
 	Checksum uint32
 	// Lineage is the record's. It is zero in a file of release 0.5.
@@ -41,6 +43,13 @@ type Entry struct {
 
 // IsTombstone reports whether the key of e has neither a value nor an owner.
 func (e *Entry) IsTombstone() bool { return e.IsDeleted && e.Owner.Name == "" }
+
+// subtractAge runs down the delay of e, and then its TTL, to no less than a nanosecond.
+func (e *Entry) subtractAge(age time.Duration) {
+	if e.TTL > 0 {
+		e.TTL, e.TTLDelay = max(e.TTL-max(0, age-e.TTLDelay), time.Nanosecond), max(0, e.TTLDelay-age)
+	}
+}
 
 // File describes a data file to the manifest that lists it.
 type File struct {
@@ -108,7 +117,7 @@ func appendHeader(buffer []byte, entry *Entry) []byte {
 	}
 	buffer = appendString(appendString(buffer, entry.Key), entry.Owner.Name)
 	return appendIntegers(buffer, flags, entry.Owner.Epoch, entry.Version.Generation, entry.Version.Counter,
-		uint64(entry.TTL), uint64(entry.Checksum), uint64(len(entry.Value)))
+		uint64(entry.TTL+entry.TTLDelay), uint64(entry.Checksum), uint64(len(entry.Value)))
 }
 
 // readHeader returns an entry without its value.

@@ -174,9 +174,7 @@ func Merge(ctx context.Context, source bucket.Bucket, inputs []Input, selection 
 				if entry.IsTombstone() && entry.TTL == 0 {
 					entry.TTL = cursor.TombstoneTTL
 				}
-				if entry.TTL > 0 {
-					entry.TTL = max(entry.TTL-cursor.Age, time.Nanosecond)
-				}
+				entry.subtractAge(cursor.Age)
 				if !selection.OmitsValues && !entry.IsDeleted {
 					if entry.Value, err = cursor.reader.readValue(ctx); err != nil {
 						break

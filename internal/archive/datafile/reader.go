@@ -181,7 +181,7 @@ func (r *fileReader) readEntry(ctx context.Context) (entry Entry, isFound bool, 
 		}
 	}
 	r.valueOffset += r.valueLength
-	if entry, r.valueLength = readHeader(&r.decoder); r.decoder.IsInvalid || !r.readLineage(&entry.Lineage) {
+	if entry, r.valueLength = readHeader(&r.decoder); r.decoder.IsInvalid || !r.readLineage(&entry) {
 		return Entry{}, false, r.newDamageError(errors.New("a header is malformed"))
 	}
 	return entry, true, nil

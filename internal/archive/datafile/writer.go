@@ -53,8 +53,9 @@ func (w *Writer) Add(ctx context.Context, entry Entry) error {
 	if position.Compare(w.lastPosition) <= 0 {
 		return fmt.Errorf("key %q does not follow %q in the order by slot, then key", entry.Key, w.lastPosition.Key)
 	}
-	if len(entry.Key) > record.MaxKeyBytes || len(entry.Value) > record.MaxValueBytes || entry.TTL < 0 || entry.TTL > record.MaxTTL {
-		return fmt.Errorf("key %q, its value of %d bytes or its TTL of %v is out of range", entry.Key, len(entry.Value), entry.TTL)
+	if len(entry.Key) > record.MaxKeyBytes || len(entry.Value) > record.MaxValueBytes || entry.TTL < 0 || entry.TTL+entry.TTLDelay > record.MaxTTL ||
+		entry.TTLDelay < 0 || entry.TTLDelay > 0 && entry.TTL == 0 {
+		return fmt.Errorf("key %q, its value of %d bytes or its TTL of %v after a delay of %v is out of range", entry.Key, len(entry.Value), entry.TTL, entry.TTLDelay)
 	}
 	if w.lastPosition = position; len(w.headers) == 0 {
 		w.firstPosition = position
@@ -63,7 +64,7 @@ func (w *Writer) Add(ctx context.Context, entry Entry) error {
 		w.next.FirstKey = []byte(entry.Key)
 	}
 	w.headers, w.values = appendHeader(w.headers, &entry), append(w.values, entry.Value...)
-	if w.lineages = entry.Lineage.AppendTo(w.lineages); len(w.headers)+len(w.lineages)+len(w.values) < w.limits.PageBytes {
+	if w.lineages = appendLineage(w.lineages, &entry); len(w.headers)+len(w.lineages)+len(w.values) < w.limits.PageBytes {
 		return nil
 	}
 	if w.endPage(); len(w.valueBlocks)+len(w.headerBlocks) < w.limits.FileBytes {

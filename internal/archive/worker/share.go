@@ -134,14 +134,14 @@ func (l *lane) run(ctx context.Context) (err error) {
 }
 
 // WriteChanges implements cut.Consumer. The reader goes on while the lane compresses records.
-func (l *lane) WriteChanges(records []record.Record, done func()) {
+func (l *lane) WriteChanges(page cut.Page, done func()) {
 	l.tasks <- func(ctx context.Context) error {
 		l.worker.cluster.loop.Post(done)
-		for index := range records {
-			if strings.HasPrefix(records[index].Key, archive.ReservedPrefix) {
+		for index := range page.Records {
+			if strings.HasPrefix(page.Records[index].Key, archive.ReservedPrefix) {
 				continue
 			}
-			entry, err := l.convertRecord(&records[index])
+			entry, err := l.convertRecord(&page, index)
 			if err == nil {
 				err = l.output.Add(ctx, entry)
 			}
@@ -154,7 +154,8 @@ func (l *lane) WriteChanges(records []record.Record, done func()) {
 	}
 }
 
-func (l *lane) convertRecord(changed *record.Record) (entry archive.Entry, err error) {
+func (l *lane) convertRecord(page *cut.Page, index int) (entry archive.Entry, err error) {
+	changed := &page.Records[index]
 	entry = archive.Entry{Key: changed.Key, Version: changed.Version, Owner: changed.Owner, Lineage: changed.Lineage, Checksum: changed.Checksum, IsDeleted: !changed.IsLive()}
 	if entry.IsDeleted {
 		return entry, nil
@@ -162,12 +163,14 @@ func (l *lane) convertRecord(changed *record.Record) (entry archive.Entry, err e
 	if !changed.MatchesValueLength(changed.Value) || !changed.IsIntact(changed.Value) {
 		return entry, fmt.Errorf("the value of key %q does not have its checksum %08x", changed.Key, changed.Checksum)
 	}
-	entry.IsEphemeral, entry.TTL = changed.IsEphemeral, l.plan.AddTTLMargin(changed.Expiry.TTL)
 	if entry.Value, err = record.DecompressValue(changed.Header, changed.Value); err != nil {
 		// No client can read it either, and failing the round would let one faulty writer stop the archive.
 		l.worker.config.Logger.Error("a value that its writer encoded wrongly is archived as absent", "key", changed.Key, "owner", changed.Owner.Name, "error", err)
-		entry.IsDeleted, entry.IsEphemeral, entry.TTL, entry.Value = true, false, 0, nil
+		entry.IsDeleted, entry.Value = true, nil
+		return entry, nil
 	}
+	entry.IsEphemeral = changed.IsEphemeral
+	entry.TTL, entry.TTLDelay = l.plan.GetArchivedTTL(page, index)
 	return entry, nil
 }
 
@@ -233,6 +236,7 @@ func (c *baseCursor) readPage(end wire.ScanPosition) (cut.Page, error) {
 			break
 		}
 		header := record.Header{Version: c.unread.Version, Owner: c.unread.Owner, Deleted: c.unread.IsDeleted, Checksum: c.unread.Checksum, Expiry: record.Expiry{TTL: c.unread.TTL}}
+		page.SetTTLDelay(c.unread.Key, c.unread.TTLDelay)
 		page.Records, c.unread = append(page.Records, record.Record{Key: c.unread.Key, Header: header}), nil
 	}
 	c.position = page.Interval.End

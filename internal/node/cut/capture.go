@@ -89,13 +89,19 @@ func (c *capture) handleSaved(slot ring.Slot, key string, saved record.Version) 
 	}
 }
 
-// getTimeToDeadline returns the time from the snapshot to the deadline of listed, whose TTL starts only when it is saved.
-func (c *capture) getTimeToDeadline(listed *record.Record) time.Duration {
-	remaining := c.snapshot.GetRemainingTTL(listed.Key, listed.Expiry)
-	if remaining < listed.Expiry.TTL {
-		return remaining
+// describeTTLs gives each record of reply the TTL that remained at the snapshot, and lists those that only a later save has started.
+func (c *capture) describeTTLs(reply *wire.SnapshotReply) {
+	for index := range reply.Records {
+		listed := &reply.Records[index]
+		if listed.Expiry.TTL == 0 {
+			continue
+		}
+		remaining := c.snapshot.GetRemainingTTL(listed.Key, listed.Expiry)
+		if delay := c.saveDelays[listed.Key]; delay > 0 && remaining >= listed.Expiry.TTL {
+			reply.SaveDelays = append(reply.SaveDelays, wire.SaveDelay{Key: listed.Key, Delay: delay})
+		}
+		listed.Expiry.TTL = remaining
 	}
-	return max(remaining, min(listed.Expiry.TTL+c.saveDelays[listed.Key], record.MaxTTL))
 }
 
 // awaitSettlement calls onSettled once the snapshot is durable, and either no record is unsettled or timeout has passed.

@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -24,7 +23,7 @@ const (
 //
 // The snapshots of a cut can be seconds apart, and their answers later still. So its TTLs and its age are those of one instant, that of
 // its first snapshot. For example, A opens its snapshot 2 s before B, which was paused. A key that has 10 s left in the snapshot of A has
-// 8 s in that of B, and the cut has 10 s from either. A later instant would shorten the TTL of a key that is renewed after the snapshot of A.
+// 8 s in that of B, and its deadline is 10 s after the instant from either. A later instant would shorten the TTL of a key that is renewed after the snapshot of A.
 type clockOffset struct {
 	voter *link
 	// opened is the reading at the snapshot. A node of release 0.5 gives none, and then only the distance of the bounds has a meaning.
@@ -68,7 +67,7 @@ func (c *Coordinator) completePlan(plan *Plan, ended *round, err error, done fun
 			offset.narrowBounds(maxClockProbeCount, func() {
 				if remainingCount--; remainingCount == 0 {
 					plan.setInstant(ended.offsets)
-					plan.Parts, c.snapshotDelays = ended.parts, plan.SnapshotDelays
+					plan.Parts = ended.parts
 					done(nil)
 				}
 			})
@@ -84,22 +83,39 @@ func (p *Plan) setInstant(offsets []*clockOffset) {
 		p.instant = min(p.instant, offset.opened.Time-offset.upper)
 	}
 	for _, offset := range offsets {
-		p.TTLMargin = max(p.TTLMargin, minTTLMargin+offset.getError())
-		if reading := offset.opened; reading.ID != 0 {
-			reading.Time = p.instant + offset.lower
-			p.readings = append(p.readings, reading)
-			if delay := offset.opened.Time - reading.Time; delay >= minSnapshotDelay {
-				p.SnapshotDelays[offset.voter.node] = delay
-			}
+		if offset.opened.ID == 0 {
+			p.TTLMargin = max(p.TTLMargin, minTTLMargin+offset.getError())
+			continue
+		}
+		reading := clockReading{offset.opened, offset.getError()}
+		reading.Time = p.instant + offset.lower
+		p.readings = append(p.readings, reading)
+		if delay := offset.opened.Time - reading.Time; delay >= minSnapshotDelay {
+			p.SnapshotDelays[offset.voter.node] = delay
 		}
 	}
 }
 
-// extendTTLs adds delay to each TTL of records. An overdue one may have had that much left.
-func extendTTLs(records []record.Record, delay time.Duration) {
-	for index := range records {
-		if expiry := &records[index].Expiry; expiry.TTL > 0 {
-			expiry.TTL = min(expiry.TTL+delay, record.MaxTTL)
+// SetTTLDelay sets the element of p.TTLDelays for key.
+func (p *Page) SetTTLDelay(key string, delay time.Duration) {
+	switch {
+	case delay == 0:
+		delete(p.TTLDelays, key)
+	case p.TTLDelays == nil:
+		p.TTLDelays = map[string]time.Duration{key: delay}
+	default:
+		p.TTLDelays[key] = delay
+	}
+}
+
+// setTTLDelays follows reply, whose snapshot was opened up to snapshotDelay after the instant of the cut.
+func (p *Page) setTTLDelays(reply *wire.SnapshotReply, snapshotDelay time.Duration) {
+	for index := range reply.Records {
+		if listed := &reply.Records[index]; listed.Expiry.TTL > 0 {
+			p.SetTTLDelay(listed.Key, snapshotDelay)
 		}
+	}
+	for _, saved := range reply.SaveDelays {
+		p.SetTTLDelay(saved.Key, snapshotDelay+saved.Delay)
 	}
 }

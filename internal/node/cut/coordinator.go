@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -45,7 +46,7 @@ type Coordinator struct {
 	parts        []Part
 	renewalTimer eventloop.Timer
 	isClosed     bool
-	// snapshotDelays is Round.SnapshotDelays of the cut.
+	// snapshotDelays is Plan.SnapshotDelays of the cut of the archive that is being read.
 	snapshotDelays map[ring.NodeID]time.Duration
 	// isClaimSlow says that the last round of MarkCut took over maxClaimDuration.
 	isClaimSlow bool
@@ -106,6 +107,8 @@ func (c *Coordinator) TakeCut(base Round, onTaken func(Round, error)) {
 	done := func(err error) {
 		if err == nil {
 			plan.ContinueCopy(base, base.Age)
+			// The snapshots of an export show one instant, so it stores the TTLs that they have. Only a later round needs their delays.
+			plan.TTLMargin += slices.Max(slices.AppendSeq([]time.Duration{0}, maps.Values(plan.SnapshotDelays)))
 		}
 		onTaken(plan.Round, err)
 	}
@@ -158,7 +161,7 @@ func excludeLinks(links, excluded []*link) []*link {
 
 // ResumeCut finds the snapshots of the cut of resumed. It fails if a range has fewer than two.
 func (c *Coordinator) ResumeCut(resumed Round, done func(error)) {
-	c.id, c.series, c.snapshotDelays = resumed.Number.Nonce, resumed.Series, resumed.SnapshotDelays
+	c.id, c.series = resumed.Number.Nonce, resumed.Series
 	c.startRound(c.links, c.newRound(wire.SnapshotRenew, func(renewed *round, err error) { c.adoptParts(renewed, err, done) }))
 }
 

@@ -2,6 +2,7 @@ package cut
 
 import (
 	"slices"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -17,10 +18,10 @@ const (
 // Consumer takes the difference between the archive and a cut. It gets one call at a time, in the order by slot and then by key.
 type Consumer interface {
 	// ListArchived passes done the first page, which may be all, of the keys of interval that have a value or an owner in the archive.
-	// The records need only a key, a version, an owner, a checksum, Deleted, and the TTL at the archive's last cut.
+	// The records need only a key, a version, an owner, a checksum, Deleted, and the TTL at the archive's last cut, with its delay.
 	ListArchived(interval wire.ScanInterval, done func(Page))
 	// WriteChanges takes records that replace the archive's. One for which [IsAbsent] holds deletes its key.
-	WriteChanges(records []record.Record, done func())
+	WriteChanges(page Page, done func())
 }
 
 // readMode says how the difference of a slot is found.
@@ -151,7 +152,7 @@ func (r *differenceReader) chargePage(page Page) {
 
 func (r *differenceReader) writeChanges(page Page, done func()) {
 	if r.isActive() {
-		r.consumer.WriteChanges(page.Records, done)
+		r.consumer.WriteChanges(page, done)
 	}
 }
 
@@ -163,7 +164,7 @@ func (r *differenceReader) resyncPage(source *cursor, headers Page, done func())
 	}
 	r.consumer.ListArchived(headers.Interval, func(archived Page) {
 		rest := headers.truncateAt(archived.Interval.End)
-		differing := Page{Interval: archived.Interval, Records: r.plan.listDifferingKeys(headers.Records, archived.Records)}
+		differing := Page{Interval: archived.Interval, Records: r.plan.listDifferingKeys(&headers, &archived)}
 		r.copyKeys(source, differing, func() { r.resyncPage(source, rest, done) })
 	})
 }
@@ -181,13 +182,15 @@ func (r *differenceReader) copyKeys(source *cursor, unread Page, done func()) {
 	})
 }
 
-// listDifferingKeys returns a record with only the key for each that is in just one of two sorted lists, or not the same in both.
+// listDifferingKeys returns a record with only the key for each that is in just one of two pages, or not the same in both.
 // A recovery with a loss of data may give a version to a second value, which the checksum shows.
-func (p *Plan) listDifferingKeys(current, archived []record.Record) (differing []record.Record) {
+func (p *Plan) listDifferingKeys(currentPage, archivedPage *Page) (differing []record.Record) {
+	current, archived := currentPage.Records, archivedPage.Records
 	for len(current) > 0 || len(archived) > 0 {
 		switch {
 		case len(current) > 0 && len(archived) > 0 && current[0].Key == archived[0].Key:
-			if a, b := &current[0], &archived[0]; a.Version != b.Version || a.Checksum != b.Checksum || a.Owner != b.Owner || a.Deleted != b.Deleted || !p.isTTLCurrent(a, b) {
+			if a, b := &current[0], &archived[0]; a.Version != b.Version || a.Checksum != b.Checksum || a.Owner != b.Owner || a.Deleted != b.Deleted ||
+				!p.isTTLCurrent(a, b, currentPage.TTLDelays[a.Key]-archivedPage.TTLDelays[a.Key]) {
 				differing = append(differing, record.Record{Key: a.Key})
 			}
 			current, archived = current[1:], archived[1:]
@@ -202,11 +205,11 @@ func (p *Plan) listDifferingKeys(current, archived []record.Record) (differing [
 
 // isTTLCurrent reports whether the archive's TTL of a record still covers what the nodes have left, with little excess.
 // It does not if the range was down while the age rose, or was running while the age stood still.
-// If both stood still, only HasAgeGap shows that a standby needs the TTL again.
-func (p *Plan) isTTLCurrent(current, archived *record.Record) bool {
+// If both stood still, only HasAgeGap shows that a standby needs the TTL again. extraDelay is the TTL delay of current less that of archived.
+func (p *Plan) isTTLCurrent(current, archived *record.Record, extraDelay time.Duration) bool {
 	if current.IsLive() && current.Expiry.TTL > 0 {
-		excess := archived.Expiry.TTL - p.Elapsed - p.AddTTLMargin(current.Expiry.TTL)
-		return !p.HasAgeGap && excess >= -maxTTLShortfall && excess <= maxTTLExcess
+		excess := archived.Expiry.TTL - p.Elapsed - min(current.Expiry.TTL+extraDelay+p.TTLMargin, record.MaxTTL)
+		return !p.HasAgeGap && archived.Expiry.TTL >= current.Expiry.TTL && excess >= -maxTTLShortfall && excess <= maxTTLExcess
 	}
 	return true
 }

@@ -104,12 +104,9 @@ func (p *Participant) serveRead(connection eventloop.Connection, request *wire.R
 		reply.Records, reply.Next = p.lookup.lookUpPage(source.snapshot, request, nil, wire.CutNumber{})
 	}
 	reply.NeedsNewCut = used.id != 0 && p.needsNewCut(used)
+	source.describeTTLs(reply)
 	for index := range reply.Records {
-		listed := &reply.Records[index]
-		if listed.Expiry.TTL > 0 {
-			listed.Expiry.TTL = source.getTimeToDeadline(listed)
-		}
-		if listed.GetOwnedSince() != 0 {
+		if listed := &reply.Records[index]; listed.GetOwnedSince() != 0 {
 			// The generation has no meaning in a copy, which may also drop the owner and so turn it into an Author.
 			listed.Lineage.SetOwnedSince(0)
 		}

@@ -21,6 +21,8 @@ type Page struct {
 	Records  []record.Record
 	// NeedsNewCut says that one of its voters should not keep the snapshot of an export much longer.
 	NeedsNewCut bool
+	// TTLDelays has, unless it is zero, the time from the instant of the cut until a key's TTL is that of its record.
+	TTLDelays map[string]time.Duration
 }
 
 // cursor is the unread keys of an interval within one Part.
@@ -95,7 +97,7 @@ func (r *pairReader) readPage(source *cursor, request wire.ReadSnapshot, done fu
 			if err != nil {
 				r.handleFailure(source, voter, pinned != nil, err, func() { r.readPage(source, request, done) })
 			} else if r.isActive() {
-				extendTTLs(reply.Records, r.snapshotDelays[voter.node])
+				page.setTTLDelays(reply, r.snapshotDelays[voter.node])
 				next(page.mergeReply(reply))
 			}
 		})
@@ -160,7 +162,7 @@ func (p *Page) truncateAt(end wire.ScanPosition) (rest Page) {
 	count, _ := slices.BinarySearchFunc(p.Records, end, func(listed record.Record, end wire.ScanPosition) int {
 		return wire.GetScanPosition(listed.Key).Compare(end)
 	})
-	rest = Page{Interval: wire.ScanInterval{Start: end, End: p.Interval.End}, Records: p.Records[count:]}
+	rest = Page{Interval: wire.ScanInterval{Start: end, End: p.Interval.End}, Records: p.Records[count:], TTLDelays: p.TTLDelays}
 	p.Interval.End, p.Records = end, p.Records[:count:count]
 	return rest
 }

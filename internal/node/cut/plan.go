@@ -28,8 +28,6 @@ type Round struct {
 	HasAgeGap bool `json:",omitempty"`
 	// TTLMargin exceeds the error of Age. With it, a TTL that runs down by Age does not end early.
 	TTLMargin time.Duration
-	// SnapshotDelays has the time from the instant of the cut's TTLs to a node's snapshot, unless that is negligible. See clockOffset.
-	SnapshotDelays map[ring.NodeID]time.Duration `json:",omitempty"`
 }
 
 // Plan is what any coordinator needs to read a cut. It can be encoded as JSON.
@@ -42,9 +40,11 @@ type Plan struct {
 	Elapsed time.Duration
 	// Parts covers every slot, in order.
 	Parts []Part
+	// SnapshotDelays has the time from the instant of the cut's TTLs to a node's snapshot, unless that is negligible. See clockOffset.
+	SnapshotDelays map[ring.NodeID]time.Duration `json:",omitempty"`
 	// instant is the time of the TTLs on the coordinator's clock. readings has the clock of each node of format version 6 at that time.
 	instant  time.Duration
-	readings []wire.NodeClock
+	readings []clockReading
 }
 
 // ListResyncParts returns the parts of p that need a resync.
@@ -70,7 +70,7 @@ func (p *Plan) ListMissing(stale Spans) Spans {
 	return stale.Intersect(p.Missing)
 }
 
-// ContinueCopy sets the stale slots and the age of p, for a copy that has the Stale, Age, Clocks and HasAgeGap of base.
+// ContinueCopy sets the stale slots, the age and the margin of p, for a copy that has the Stale, Age, Clocks and HasAgeGap of base.
 // The age is defaultAge if no clock has a reading, or if the clocks are far ahead of it and no slot's changes are known.
 func (p *Plan) ContinueCopy(base Round, defaultAge time.Duration) {
 	p.Stale = base.Stale.Union(p.getUntrackedSlots()...)
@@ -84,14 +84,20 @@ func (p *Plan) ContinueCopy(base Round, defaultAge time.Duration) {
 	}
 	p.Age = max(age, base.Age)
 	p.Elapsed, p.Clocks = p.Age-base.Age, updateReferences(base.Clocks, p.readings, p.Age)
+	p.TTLMargin = max(p.TTLMargin, minTTLMargin+getAgeError(p.Clocks, p.readings, p.Age))
 }
 
-// AddTTLMargin returns the TTL that a copy stores if a page of r has remaining, which is zero for none.
-func (r *Round) AddTTLMargin(remaining time.Duration) time.Duration {
-	if remaining == 0 {
-		return 0
+// GetArchivedTTL returns what the archive stores for the record of page at index: its TTL, and the age that passes before that runs down.
+// Their sum lasts until the nodes' deadline, by the age of any later cut. The TTL alone is close to what the voter has reported.
+// For example, a put with a TTL of 60 s is saved 2 s after the cut. With a margin of 0.3 s it gets 60.6 s, and a delay of 1.7 s.
+func (p *Plan) GetArchivedTTL(page *Page, index int) (ttl, delay time.Duration) {
+	listed := &page.Records[index]
+	if listed.Expiry.TTL == 0 {
+		return 0, 0
 	}
-	return min(remaining+r.TTLMargin, record.MaxTTL)
+	total := min(listed.Expiry.TTL+page.TTLDelays[listed.Key]+p.TTLMargin, record.MaxTTL)
+	ttl = min(total, listed.Expiry.TTL+maxTTLExtension)
+	return ttl, total - ttl
 }
 
 // ListUnread returns what an export has yet to read of r, after the pages of the intervals read: first changes, and then whole slots.

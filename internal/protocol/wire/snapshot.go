@@ -182,6 +182,14 @@ type SnapshotReply struct {
 	NeedsNewCut bool
 	// ReplyTime accompanies Clock, and answers SnapshotRenew. It is the reading of that clock as the reply was sent.
 	ReplyTime time.Duration
+	// SaveDelays answers a read. It lists those of Records that have a TTL and were pending in the snapshot.
+	SaveDelays []SaveDelay
+}
+
+// SaveDelay is the time from a snapshot to the save of the record of Key, which starts its TTL.
+type SaveDelay struct {
+	Key   string
+	Delay time.Duration
 }
 
 // Transcode implements Message.
@@ -206,5 +214,9 @@ func (m *SnapshotReply) Transcode(c *Codec) {
 		Integer(c, &m.Clock.Time)
 		c.Flags(&m.NeedsNewCut)
 		Integer(c, &m.ReplyTime)
+		List(c, &m.SaveDelays, func(c *Codec, saved *SaveDelay) {
+			c.Key(&saved.Key)
+			Integer(c, &saved.Delay)
+		})
 	}
 }

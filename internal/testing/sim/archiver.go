@@ -26,7 +26,9 @@ type archive struct {
 	cluster *cluster
 	random  *rand.Rand
 	// records keeps tombstones, and the zero header for an absent key.
-	records     map[string]record.Record
+	records map[string]record.Record
+	// ttlDelays has the age that passes before the TTL of a record runs down.
+	ttlDelays   map[string]time.Duration
 	number      wire.CutNumber
 	incarnation uint64
 	// base has the stale slots and the age of the last cut, and missing the slots that no cut has copied.
@@ -57,7 +59,7 @@ type archiver struct {
 func newArchive(c *cluster) *archive {
 	c.archive = &archive{
 		cluster: c, random: rand.New(rand.NewPCG(c.settings.world.Seed, 3)),
-		records: map[string]record.Record{}, savedCounters: map[keyVersion]uint64{},
+		records: map[string]record.Record{}, ttlDelays: map[string]time.Duration{}, savedCounters: map[keyVersion]uint64{},
 	}
 	for _, m := range c.listMachines((*machine).isRunning) {
 		for _, key := range c.settings.keys {
@@ -120,7 +122,8 @@ func (w *archiver) runRounds() {
 type draft struct {
 	*archiver
 	// base is the archive's records at the start, and records those with the changes so far.
-	base, records map[string]record.Record
+	base, records            map[string]record.Record
+	baseTTLDelays, ttlDelays map[string]time.Duration
 	// position follows the last key that it has got.
 	position wire.ScanPosition
 	plan     cut.Plan
@@ -139,7 +142,7 @@ func (w *archiver) runRound(done func(error)) {
 	for w.isDisturbed && w.random.IntN(2) == 0 {
 		w.process.StallRandomConnection(drawDuration(w.random, 0, 4*c.settings.operationInterval))
 	}
-	next := &draft{archiver: w, base: w.records, records: maps.Clone(w.records)}
+	next := &draft{archiver: w, base: w.records, records: maps.Clone(w.records), baseTTLDelays: w.ttlDelays, ttlDelays: maps.Clone(w.ttlDelays)}
 	taken, cutCount, base, missing := history.Cut{Start: c.Now()}, w.publishedCount, w.base, w.missing
 	endRound := func(err error) {
 		c.logf("%s ends its round: %v", w.process.GetAddress(), err)
@@ -172,6 +175,7 @@ func (w *archiver) runRound(done func(error)) {
 			case w.isDisturbed && w.random.IntN(8) == 0:
 				err = errors.New("the bucket has failed")
 			default:
+				w.ttlDelays = next.ttlDelays
 				w.publishCut(plan, skipped, current, next.records, taken)
 			}
 			endRound(err)
@@ -191,15 +195,15 @@ func (d *draft) startRound(plan cut.Plan) {
 	d.plan = plan
 	for key, archived := range d.records {
 		if archived.Expiry.TTL > 0 {
-			archived.Expiry.TTL = max(archived.Expiry.TTL-plan.Elapsed, 1)
-			d.records[key] = archived
+			archived.Expiry.TTL = max(archived.Expiry.TTL-max(0, plan.Elapsed-d.ttlDelays[key]), 1)
+			d.records[key], d.ttlDelays[key] = archived, max(0, d.ttlDelays[key]-plan.Elapsed)
 		}
 	}
 }
 
 // ListArchived implements cut.Consumer.
 func (d *draft) ListArchived(interval wire.ScanInterval, done func(cut.Page)) {
-	page := cut.Page{Interval: interval}
+	page := cut.Page{Interval: interval, TTLDelays: d.baseTTLDelays}
 	for _, archived := range d.base {
 		if position := wire.GetScanPosition(archived.Key); !cut.IsAbsent(&archived.Header) && position.Compare(interval.Start) >= 0 && position.Compare(interval.End) < 0 {
 			page.Records = append(page.Records, archived)
@@ -213,13 +217,13 @@ func (d *draft) ListArchived(interval wire.ScanInterval, done func(cut.Page)) {
 }
 
 // WriteChanges implements cut.Consumer. It is slow, so that faults and writes fall within a round.
-func (d *draft) WriteChanges(records []record.Record, done func()) {
-	for _, changed := range records {
+func (d *draft) WriteChanges(page cut.Page, done func()) {
+	for index, changed := range page.Records {
 		position := wire.GetScanPosition(changed.Key)
 		if position.Compare(d.position) < 0 {
 			d.cluster.fail(fmt.Errorf("%w: key %q is repeated, or out of order", errWrongArchive, changed.Key))
 		}
-		changed.Expiry.TTL = d.plan.AddTTLMargin(changed.Expiry.TTL)
+		changed.Expiry.TTL, d.ttlDelays[changed.Key] = d.plan.GetArchivedTTL(&page, index)
 		d.records[changed.Key], d.position = changed, wire.ScanPosition{Slot: position.Slot, Key: position.Key + "\x00"}
 	}
 	d.process.After(drawDuration(d.random, 0, d.interval/4), done)

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -14,19 +13,24 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/history"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
+
+// getLowestTTL returns the least that a running voter has left of the TTL of the key, up to an hour.
+func (s *scenario) getLowestTTL() time.Duration {
+	lowest := time.Hour
+	for _, m := range s.listVoters(s.key) {
+		if m.isRunning() {
+			lowest = min(lowest, m.node.GetStore().GetRemainingTTL(s.key, s.getState(m).Saved.Expiry))
+		}
+	}
+	return lowest
+}
 
 // requireArchivedTTL publishes a cut, whose TTL for the key must be what the voters have left, or up to a second more.
 func (s *scenario) requireArchivedTTL(w *archiver) {
 	s.t.Helper()
 	s.publishCut(w)
-	expected := time.Hour
-	for _, m := range s.listVoters(s.key) {
-		if m.isRunning() {
-			expected = min(expected, m.node.GetStore().GetRemainingTTL(s.key, s.getState(m).Saved.Expiry))
-		}
-	}
+	expected := s.getLowestTTL()
 	require.GreaterOrEqual(s.t, w.records[s.key].Expiry.TTL, expected)
 	require.LessOrEqual(s.t, w.records[s.key].Expiry.TTL, expected+time.Second)
 }
@@ -229,26 +233,14 @@ func (s *scenario) archivePendingPut(w *archiver, owner *client) {
 	require.Equal(s.t, history.Saved, s.awaitOutcome(put))
 }
 
-func TestTTLOfARecordThatIsSavedAfterItsSnapshotEndsNoEarlier(t *testing.T) {
+func TestPutThatIsSavedLongAfterItsCutNeitherGainsNorLosesTTL(t *testing.T) {
 	runDirectedSeeds(t, 3, 3, func(*settings) {}, func(s *scenario) {
 		w, owner := s.startArchiver(), s.startWriter("owner")
 		s.archivePendingPut(w, owner)
-		require.Greater(s.t, w.records[s.key].Expiry.TTL, time.Hour+900*millisecond)
+		require.Greater(s.t, w.records[s.key].Expiry.TTL+w.ttlDelays[s.key], time.Hour+900*millisecond)
+		require.InDelta(s.t, time.Hour+time.Second/2, w.records[s.key].Expiry.TTL, float64(time.Second/2))
 		s.requireArchivedTTL(w)
 		s.saveThroughClient(owner, history.Delete, s.key)
-	})
-}
-
-func TestPutThatIsSavedLongAfterItsCutGainsNoTTL(t *testing.T) {
-	var excess time.Duration
-	runDirectedSeeds(t, 1, 3, func(*settings) {}, func(s *scenario) {
-		w, owner := s.startArchiver(), s.startWriter("owner")
-		s.archivePendingPut(w, owner)
-		excess = w.records[s.key].Expiry.TTL - time.Hour
-		s.saveThroughClient(owner, history.Delete, s.key)
-	})
-	knownissue.Expect(t, "the excess of the archived TTL", func(t require.TestingT) {
-		require.LessOrEqual(t, excess, time.Second, "the excess of the archived TTL")
 	})
 }
 
@@ -261,8 +253,7 @@ func TestLateRoundShortensNoTTLBelowThatOfItsSnapshots(t *testing.T) {
 			return w.records[s.key].Expiry.TTL
 		},
 		"export": func(s *scenario, _ *archiver) time.Duration {
-			round, exported := s.exportKey()
-			return round.AddTTLMargin(exported.Expiry.TTL)
+			return s.exportKey().Expiry.TTL
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -274,7 +265,8 @@ func TestLateRoundShortensNoTTLBelowThatOfItsSnapshots(t *testing.T) {
 				startTime := s.Now()
 				ttl := readTTL(s, w)
 				require.GreaterOrEqual(s.t, s.Now()-startTime, flushTime/2)
-				require.GreaterOrEqual(s.t, ttl, time.Hour)
+				// The snapshots follow the put by a few round trips.
+				require.GreaterOrEqual(s.t, ttl, time.Hour-50*millisecond)
 				require.LessOrEqual(s.t, ttl, time.Hour+time.Second)
 				s.setSyncTime(millisecond)
 				s.advanceTime(2 * flushTime)
@@ -284,15 +276,14 @@ func TestLateRoundShortensNoTTLBelowThatOfItsSnapshots(t *testing.T) {
 	}
 }
 
-// exportKey returns the round of a new export, and its record of s.key.
-func (s *scenario) exportKey() (round cut.Round, exported record.Record) {
+// exportKey returns the record of s.key in a new export.
+func (s *scenario) exportKey() (exported record.Record) {
 	process := s.StartProcess(fmt.Sprint("exporter-", s.Now()))
 	coordinator := cut.NewCoordinator(cut.Config{Loop: process, Network: process, Ring: s.ring, RequestTimeout: 10 * time.Second})
 	defer coordinator.Close()
 	var results []error
-	coordinator.TakeCut(cut.NewExport(1<<63+lastSeries.Add(1)), func(taken cut.Round, err error) {
+	coordinator.TakeCut(cut.NewExport(1<<63+lastSeries.Add(1)), func(_ cut.Round, err error) {
 		require.NoError(s.t, err)
-		round = taken
 		coordinator.ReadCut(allKeys, func(page cut.Page, done func()) {
 			if index := slices.IndexFunc(page.Records, func(read record.Record) bool { return read.Key == s.key }); index >= 0 {
 				exported = page.Records[index]
@@ -302,12 +293,11 @@ func (s *scenario) exportKey() (round cut.Round, exported record.Record) {
 	})
 	s.requireThat("the export", func() bool { return len(results) > 0 })
 	require.NoError(s.t, results[0])
-	return round, exported
+	return exported
 }
 
 func TestConsecutiveRoundsOfDistantSnapshotsLengthenNoArchivedTTL(t *testing.T) {
-	var excess time.Duration
-	runDirectedSeeds(t, 1, 3, func(*settings) {}, func(s *scenario) {
+	runDirectedSeeds(t, 3, 3, func(*settings) {}, func(s *scenario) {
 		w, owner := s.startArchiver(), s.startWriter("owner")
 		s.putExpiring(owner, time.Minute)
 		s.publishLateCut(w)
@@ -321,29 +311,9 @@ func TestConsecutiveRoundsOfDistantSnapshotsLengthenNoArchivedTTL(t *testing.T) 
 		s.putExpiring(owner, time.Hour)
 		s.HoldMessages(func(string, string, wire.Message) bool { return false })
 		require.NoError(s.t, awaitResult())
-		excess = w.records[s.key].Expiry.TTL - time.Hour
-		require.Positive(s.t, excess)
+		require.InDelta(s.t, time.Hour+time.Second/2, w.records[s.key].Expiry.TTL, float64(time.Second/2))
 		s.requireArchivedTTL(w)
 		s.saveThroughClient(owner, history.Delete, s.key)
-	})
-	knownissue.Expect(t, "the excess of the archived TTL", func(t require.TestingT) {
-		require.LessOrEqual(t, excess, time.Second, "the excess of the archived TTL")
-	})
-}
-
-func TestVotersThatAlwaysAnswerLateLengthenNoArchivedTTL(t *testing.T) {
-	var excess time.Duration
-	runDirectedSeeds(t, 1, 3, func(*settings) {}, func(s *scenario) {
-		w, owner := s.startArchiver(), s.startWriter("owner")
-		s.putExpiring(owner, time.Hour)
-		s.delayClockReplies(w, math.MaxInt, time.Second)
-		s.publishCut(w)
-		excess = w.records[s.key].Expiry.TTL - s.a.node.GetStore().GetRemainingTTL(s.key, s.getState(s.a).Saved.Expiry)
-		require.Positive(s.t, excess)
-		s.saveThroughClient(owner, history.Delete, s.key)
-	})
-	knownissue.Expect(t, "the excess of the archived TTL", func(t require.TestingT) {
-		require.LessOrEqual(t, excess, time.Second, "the excess of the archived TTL")
 	})
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/node/cut"
-	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
@@ -48,8 +47,8 @@ type keyCounter struct {
 	keyCount, openReadCount int
 }
 
-func (c *keyCounter) WriteChanges(records []record.Record, done func()) {
-	c.keyCount += len(records)
+func (c *keyCounter) WriteChanges(page cut.Page, done func()) {
+	c.keyCount += len(page.Records)
 	done()
 }
 
@@ -65,7 +64,7 @@ func readExport(t *testing.T, config cut.Config, counter *keyCounter) {
 	coordinator, endRead := cut.NewCoordinator(config), counter.startRead(t)
 	takeFirstCut(coordinator)(func(err error) {
 		require.NoError(t, err)
-		coordinator.ReadCut(allKeys, func(page cut.Page, done func()) { counter.WriteChanges(page.Records, done) }, endRead)
+		coordinator.ReadCut(allKeys, counter.WriteChanges, endRead)
 	})
 }
 

@@ -185,7 +185,7 @@ func TestCutHasNoGenerationSinceWhichAKeyIsOwned(t *testing.T) {
 		s.advanceTime(100 * millisecond)
 		saved := s.getState(s.a).Saved
 		require.NotZero(t, saved.GetOwnedSince())
-		_, exported := s.exportKey()
+		exported := s.exportKey()
 		require.Equal(t, saved.Version, exported.Version)
 		require.Zero(t, exported.Lineage)
 	})
