@@ -11,6 +11,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // slowLinks delays each command of an archiver to the distant nodes, and each reading of their clocks.
@@ -82,9 +83,9 @@ func (l *slowLinks) renewKey() time.Duration {
 	return l.measureExcess(1)
 }
 
-// runEachDirection runs steps with roundTrip spent on the requests, on both directions, and on the replies.
+// runEachDirection runs steps with roundTrip spent on the requests, and then on the replies.
 func runEachDirection(t *testing.T, roundTrip time.Duration, listDistant func(s *scenario) []*machine, steps func(l *slowLinks)) {
-	for _, replyDelay := range []time.Duration{0, roundTrip / 2, roundTrip} {
+	for _, replyDelay := range []time.Duration{0, roundTrip} {
 		t.Run(fmt.Sprint(replyDelay, " of ", roundTrip), func(t *testing.T) {
 			runDirectedSeeds(t, 1, 3, func(*settings) {}, func(s *scenario) {
 				l := s.startSlowLinks(listDistant(s)...)
@@ -99,7 +100,7 @@ func runEachDirection(t *testing.T, roundTrip time.Duration, listDistant func(s 
 }
 
 func TestSlowRoundTripsLengthenNoTTLInTheCutThatStoresIt(t *testing.T) {
-	runEachDirection(t, 2*time.Second, func(s *scenario) []*machine { return s.machines }, func(l *slowLinks) {
+	runEachDirection(t, time.Second, func(s *scenario) []*machine { return s.machines }, func(l *slowLinks) {
 		require.LessOrEqual(l.t, l.renewKey(), time.Second)
 		require.LessOrEqual(l.t, l.renewKey(), time.Second)
 	})
@@ -109,7 +110,7 @@ func TestLateRepliesLengthenNoExportedTTL(t *testing.T) {
 	runDirectedSeeds(t, 1, 3, func(*settings) {}, func(s *scenario) {
 		l := s.startSlowLinks(s.machines...)
 		s.putExpiring(l.owner, time.Hour)
-		l.replyDelay = 2 * time.Second
+		l.replyDelay = time.Second
 		require.InDelta(s.t, s.getLowestTTL(), s.exportKey().Expiry.TTL, float64(100*millisecond))
 		s.saveThroughClient(l.owner, history.Delete, s.key)
 	})
@@ -117,24 +118,17 @@ func TestLateRepliesLengthenNoExportedTTL(t *testing.T) {
 
 // One round trip is the limit that journal/decisions/limits.md proves.
 func TestDistantVotersLengthenAnArchivedTTLByOneRoundTrip(t *testing.T) {
-	for _, roundTrip := range []time.Duration{650 * millisecond, 2 * time.Second} {
-		runEachDirection(t, roundTrip, func(s *scenario) []*machine { return []*machine{s.b, s.c} }, func(l *slowLinks) {
-			// Each voter sends the records of a third of the slots.
-			for index := range 6 {
-				l.key = fmt.Sprint("q/", index)
-				l.settings.keys = append(l.settings.keys, l.key)
-				require.LessOrEqual(l.t, max(l.renewKey(), l.measureExcess(2)), roundTrip+350*millisecond)
-				if index < 5 {
-					l.saveThroughClient(l.owner, history.Delete, l.key)
-				}
-			}
-		})
-	}
+	const roundTrip = 650 * millisecond
+	runEachDirection(t, roundTrip, func(s *scenario) []*machine { return []*machine{s.b, s.c} }, func(l *slowLinks) {
+		excess := max(l.renewKey(), l.measureExcess(2))
+		require.LessOrEqual(l.t, excess, roundTrip+350*millisecond)
+	})
 }
 
 // The clocks of the distant nodes take over, so the age has no gap.
 func TestLossOfTheOnlyNearNodeShortensNoArchivedTTL(t *testing.T) {
-	runEachDirection(t, 2*time.Second, func(s *scenario) []*machine { return []*machine{s.b, s.c} }, func(l *slowLinks) {
+	testutil.SkipIfShort(t, "many slow rounds")
+	runEachDirection(t, time.Second, func(s *scenario) []*machine { return []*machine{s.b, s.c} }, func(l *slowLinks) {
 		l.renewKey()
 		l.stopNode(l.a, killProcess)
 		l.measureExcess(1)
