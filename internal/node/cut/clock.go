@@ -10,9 +10,9 @@ import (
 // The age of a copy is the clock by which the TTLs that it has stored run down. It follows the monotonic clocks of a few nodes.
 // Those also run the TTLs of every range whose voters list its changes, since these have been running all along. Any other range is read again.
 //
-// A reference is the reading that a node's clock had, or would have had, at age zero. It is never adjusted, so errors do not add up.
+// A reference is the reading that a node's clock had, or would have had, at age zero. A precise one is never adjusted, so errors do not add up.
 // For example, A reads 700 s at a cut of age 100 s, so its reference is 600 s. When it reads 730 s the age is 130 s, whoever asks.
-// A clock behind slow round trips gets a reference by which it is never ahead, and counts only if no precise one answers. So it adds nothing to the margin.
+// A clock behind slow round trips gets a reference by which it is never ahead, which counts only if no precise one answers. So it adds nothing to the margin.
 
 const (
 	// A copy has references to minAnsweringClocks nodes that answer, if there are as many, and keeps silent ones up to maxClocks.
@@ -54,7 +54,7 @@ func readAge(reference wire.NodeClock, readings []clockReading) (age clockReadin
 func measureAge(references []wire.NodeClock, readings []clockReading) (age time.Duration, isKnown bool) {
 	var ages, preciseAges []time.Duration
 	for _, reference := range references {
-		if measured, isKnown := readAge(reference, readings); isKnown && measured.isPrecise() {
+		if measured, isKnown := readAge(reference, readings); isKnown && measured.isPrecise() && !reference.IsImprecise {
 			preciseAges = append(preciseAges, measured.Time)
 		} else if isKnown {
 			ages = append(ages, measured.Time)
@@ -87,6 +87,9 @@ func updateReferences(references []wire.NodeClock, readings []clockReading, age 
 		switch measured, isKnown := readAge(reference, readings); {
 		case !isKnown:
 			silent = append(silent, reference)
+		case measured.isPrecise() && reference.IsImprecise:
+			reference.Time, reference.IsImprecise = reference.Time+measured.Time-age, false
+			precise = append(precise, reference)
 		case age < measured.Time-maxClockError || age > measured.Time+measured.maxError+maxClockError:
 		case measured.isPrecise():
 			precise = append(precise, reference)
@@ -101,7 +104,7 @@ func updateReferences(references []wire.NodeClock, readings []clockReading, age 
 		case reading.isPrecise() && len(precise) < minAnsweringClocks:
 			precise = append(precise, added)
 		case !reading.isPrecise() && len(precise)+len(imprecise) < minAnsweringClocks:
-			added.Time += reading.maxError
+			added.Time, added.IsImprecise = added.Time+reading.maxError, true
 			imprecise = append(imprecise, added)
 		}
 	}

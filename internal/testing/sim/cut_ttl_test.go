@@ -110,6 +110,7 @@ func TestLateRepliesLengthenNoExportedTTL(t *testing.T) {
 	runDirectedSeeds(t, 1, 3, func(*settings) {}, func(s *scenario) {
 		l := s.startSlowLinks(s.machines...)
 		s.putExpiring(l.owner, time.Hour)
+		s.advanceTime(time.Second)
 		l.replyDelay = time.Second
 		require.InDelta(s.t, s.getLowestTTL(), s.exportKey().Expiry.TTL, float64(100*millisecond))
 		s.saveThroughClient(l.owner, history.Delete, s.key)
@@ -122,6 +123,9 @@ func TestDistantVotersLengthenAnArchivedTTLByOneRoundTrip(t *testing.T) {
 	runEachDirection(t, roundTrip, func(s *scenario) []*machine { return []*machine{s.b, s.c} }, func(l *slowLinks) {
 		excess := max(l.renewKey(), l.measureExcess(2))
 		require.LessOrEqual(l.t, excess, roundTrip+350*millisecond)
+		// The references from the slow round trips must not hold the age back once those are fast.
+		l.requestDelay, l.replyDelay = 0, 0
+		require.LessOrEqual(l.t, l.measureExcess(2), excess+10*millisecond)
 	})
 }
 
