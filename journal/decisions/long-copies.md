@@ -82,5 +82,5 @@ Processes ran on a shared machine with a load average of 60 to 100, once for eac
 - One slot, and so one tag, must still be read within the life of a snapshot.
 - After an outage of a range, or [a gap in the age](../bugs/archive/standby-deadlines-include-an-outage.md), its keys with a TTL are stored again, and appear in the change stream with their old versions.
 - An outage of the workers now counts toward `--retention` and `--thin-after`, for as long as the nodes keep their changes, which is 2 hours at most.
-- A voter whose round trips all take over 0.3 s [lengthens the TTLs](../bugs/archive/late-round-lengthens-ttls.md) of a cut. Clocks of nodes that run at different rates are followed by their median.
+- A voter whose round trips are all slow [lengthens its TTLs](../bugs/archive/late-round-lengthens-ttls.md) in later cuts. Clocks of nodes that run at different rates are followed by their median.
 - None of this has run at the size of the design load.

@@ -28,8 +28,28 @@ An export over such a link fails if it outlasts a snapshot. An omitted voter can
 **Why it was reverted.** Its tester, a model, put one rack of three 250 ms away, which the manual allows. The death of one near node then stopped the archive, and failed an export and its repetition, although no key had a TTL. 0.5 did neither.
 Each restart of a near node also cost a resync of all slots. No backup is worse than a TTL that is a second too long. A refusal would have to depend on the keys that it affects.
 
-**What remains.** Slow round trips and two late rounds in a row lengthen TTLs, as after the third attempt. A put that is pending in a snapshot has the nodes' deadline, which is its TTL after its save. So it gains the time from the cut to that save, in that cut only: `TestPutThatIsSavedLongAfterItsCutGainsNoTTL`.
-A bound on that time would stop the archive of a cluster with slow flushes. Without that time the TTL ends early in later cuts, unless the key is stored again, which a pair of other voters need not do. An exact fix stores the given TTL beside the remaining one, in pages, archives and backups.
+**Fifth attempt.** It refuses no cut, and has three parts.
 
-**Tests.** `TestLateRoundShortensNoTTLBelowThatOfItsSnapshots` fails with the second attempt, for the archive and for an export. `TestConsecutiveLateRoundsLengthenNoArchivedTTL` bounds the excess. `TestTTLOfARecordThatIsSavedAfterItsSnapshotEndsNoEarlier` fails without the time of the save.
-`TestVotersThatAlwaysAnswerLateLengthenNoArchivedTTL` and `TestConsecutiveRoundsOfDistantSnapshotsLengthenNoArchivedTTL` are expected to fail.
+1. A TTL has two jobs: to be right in the cut that stores it, and to last until the nodes' deadline by the age of later cuts. One number cannot do both for a put that is saved 2 s after its cut.
+   An entry now has a TTL of at most 0.6 s above its voter's, and a **delay** that the age runs down first. Their sum is the former TTL. The delay is in the frame that 0.5 skips, so 0.5 reads the sum, which is never too short. A healthy round stores none.
+   Storing the key again in the next cut would have kept the format, but another pair of voters need not list it.
+2. An export stores its voters' TTLs, since its snapshots show one instant, and adds their delays to the round's margin, which only a later round uses. A put that is saved after its snapshot is in the next round's changes.
+3. The margin had the largest error of any voter, which is already in that voter's delay. It now has only the error of the age. A distant clock gets a reference by which it is never ahead, and counts only while no near one answers.
+   Giving distant clocks no reference would make each restart of the only near node a resync of all slots.
+
+A TTL in the storing cut is now at least what its own voter had at its snapshot. If that snapshot was over 0.3 s after the first one, the first may have had more.
+
+| simulated round trip | excess before | after |
+|---|---|---|
+| 1 s to every node, in the storing cut | 2.3 s | Under 1 s, and at most 0.6 s by construction |
+| 1 s to every node, in an export of one round | 1.0 s | Under 0.1 s |
+| 0.65 s to two voters of three, in later cuts | 1.6 s | Under 1 s |
+| 0.6 s to every node, in later cuts | | 1.5 s |
+
+**What remains.** With no near clock, a later cut has 0.3 s and two round trips: one for the voter's offset, and one because the age jumps if the replies get faster. A near node that returns gets its reference at that late age, so the margin stays.
+The coordinator's own clock would remove the second, and was not built: each change of coordinator would then either add a round trip to all stored TTLs, without a bound, or need a resync of all slots over the slow links.
+Nodes that are near each other could compare their clocks themselves, so this is no limit. Nor is the 0.3 s, by which a round trip of 0.7 to 1 s to one voter exceeds a second.
+
+**Tests.** `TestLateRoundShortensNoTTLBelowThatOfItsSnapshots` fails with the second attempt. `TestConsecutiveLateRoundsLengthenNoArchivedTTL` bounds the excess of the third.
+These fail without the fifth: `TestPutThatIsSavedLongAfterItsCutNeitherGainsNorLosesTTL`, `TestConsecutiveRoundsOfDistantSnapshotsLengthenNoArchivedTTL`, `TestSlowRoundTripsLengthenNoTTLInTheCutThatStoresIt`, `TestLateRepliesLengthenNoExportedTTL` and `TestDistantVotersLengthenAnArchivedTTLByOneRoundTrip`.
+`TestLossOfTheOnlyNearNodeShortensNoArchivedTTL` checks the change of clocks, and the archive's model has delays through every merge. `TestCoordinatorThatIsFarFromAllNodesLengthensNoArchivedTTL` is expected to fail.
