@@ -33,6 +33,7 @@ var (
 func (c *connection) runBarrier([][]byte) error {
 	writerID, err := c.getWriterID()
 	if err == nil {
+		c.barrierWriterID = writerID
 		c.reply.WriteString(c.barriers.NewBarrier(writerID).String())
 	}
 	return err
@@ -108,11 +109,14 @@ func (c *connection) submitAcquisition(writerID string, keys, blocked []string, 
 func (c *connection) checkBarrier(writes *stagedWrites) error {
 	writerID, err := c.getWriterID()
 	switch {
+	case writes.barrier != nil && (writes.barrier.WriterID != c.barrierWriterID || !c.barriers.HasIssued(*writes.barrier)):
+		// The original may be saved, even if this connection cannot write.
+		return errForeignBarrier
 	case err != nil:
 		return err
 	case writes.barrier == nil:
 		return errMissingBarrier
-	case writes.barrier.WriterID != writerID || !c.barriers.HasIssued(*writes.barrier):
+	case writes.barrier.WriterID != writerID:
 		return errForeignBarrier
 	}
 	return c.checkBarrierKeys(writes)

@@ -44,6 +44,8 @@ type connection struct {
 	subscription *notify.Subscription
 	writerWatch  *writerWatch
 	hasQuit      bool
+	// barrierWriterID belongs to the last reply to RKV.BARRIER.
+	barrierWriterID string
 
 	// keys has the keys of the current command. The keys of a read point into its request.
 	keys []string

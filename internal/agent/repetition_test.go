@@ -178,3 +178,21 @@ func countSentMessages(t *testing.T, zone *redis.Client, key string) int {
 	require.NoError(t, err)
 	return len(guards)
 }
+
+func TestRepeatedTransactionIsUnknownOnAConnectionWithoutAWriter(t *testing.T) {
+	t.Parallel()
+	config := newZoneConfig(t)
+	config.WriterName = ""
+	address := startAgent(t, config)
+	source := connectRaw(t, address)
+	source.requireReplyLine("RKV.OPEN zone", "+OK")
+	barrier := source.getBarrier()
+	trade := formatTrade("{payer}", 90, barrier)
+	source.requireLastLine(trade, "+OK")
+	connectRaw(t, address).requireLastLine(trade, "-UNKNOWN")
+	// The first connection of another agent has the ID of source.
+	connectRaw(t, startAgent(t, config)).requireLastLine(trade, "-UNKNOWN")
+	// A transaction on the barrier's connection is no repetition.
+	connectRaw(t, address).requireReplyLine("RKV.OPEN zone", "+OK")
+	source.requireLastLine(formatTrade("{payer}", 80, barrier), "-FENCED")
+}

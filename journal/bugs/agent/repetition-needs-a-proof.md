@@ -45,6 +45,9 @@ So the rejected design above was right: only the barrier's connection may presen
 
 **The errors' advice** omitted `RKV.SUBSCRIBE`, so a program that followed it got no more messages.
 
+**A definite error for a saved trade,** found by a later tester, a model. ioredis repeats a transaction before the `RKV.OPEN` of its new connection, and got `ERR`, which means that nothing was written.
+The check of the writer preceded that of the barrier's connection. It now follows it, at no cost: `TestRepeatedTransactionIsUnknownOnAConnectionWithoutAWriter`.
+
 **A late original** remains. Under packet loss, the `SET` of a connection that go-redis has closed can arrive after its repetition and a later trade. That is the [limit of writes over TCP](../../decisions/limits.md#clients), which the history of values had narrowed: 4 of 7 runs lost gold, against none of 6.
 
 ## Left open: a repeated `SET` after the acquisition that ends a block
