@@ -83,8 +83,13 @@ func (m *recentMap[V]) getValue(hash uint64) V {
 }
 
 func (m *recentMap[V]) setValue(hash uint64, value V) {
-	if m.current == nil || len(m.current) == m.generationSize {
-		m.current, m.previous = map[uint64]V{}, m.current
+	if len(m.current) == m.generationSize {
+		// A new map would have to grow again.
+		clear(m.previous)
+		m.current, m.previous = m.previous, m.current
+	}
+	if m.current == nil {
+		m.current = map[uint64]V{}
 	}
 	m.current[hash] = value
 }
@@ -175,6 +180,9 @@ func (c *Connection) RecordSubmission(writes []Write, hasMail bool, uptime time.
 		state.last = submitted
 		t.digests.setValue(write.digest, state)
 		key := t.keys.getValue(write.keyHash)
+		if !hasMail && key.acquiredSequence <= key.settledSequence {
+			continue
+		}
 		if hasMail {
 			key.mail = submitted
 		}
