@@ -185,6 +185,7 @@ func (c *connection) executeRequest(next resp.Request) {
 		c.reply.WriteError(err)
 	}
 	c.stream.QueueReply()
+	c.stream.CompleteReplyPrefix()
 	c.stream.WaitForCapacity()
 }
 

@@ -46,6 +46,7 @@ func TestTransactionBehindAnyUnprovenWriteIsRefused(t *testing.T) {
 	t.Parallel()
 	address := startAgent(t, newZoneConfig(t))
 	source, other, zone := connectRaw(t, address), connectRaw(t, address), connectRedis(t, redis.Options{Addr: address})
+	mark := source.getMark()
 	for index, save := range []string{
 		"set K 100", "SET K 100 KEEPTTL", "SETNX K 100", "SETEX K 1000 100", "PSETEX K 1000000 100", "RKV.SET K 100 NX", "MSET K/other 1 K 100", "RKV.SETASYNC K 100; GET K",
 		"DEL other K", "UNLINK K", "GETDEL K", "DELIFEQ K 100", "RKV.DEL K XX", "INCR K", "DECRBY K 1", "EXPIRE K 1000", "PERSIST K", "RKV.CAS K 1.1 100", "RKV.RELEASE K 100",
@@ -65,6 +66,8 @@ func TestTransactionBehindAnyUnprovenWriteIsRefused(t *testing.T) {
 		require.NotEqual(t, "90", acquireValue(t, zone, key))
 		source.requireLastLine(formatTrade(key, 90, source.getBarrier()), "+OK")
 	}
+	// The repeated RKV.SETASYNC may fail after its reply, and the agent's stop returns a failure that no flush has reported.
+	source.requireLastLine("RKV.FLUSH "+mark, "-NOTOWNER")
 }
 
 func TestBarrierServesPipelinedTransactionsBesideOtherCommands(t *testing.T) {

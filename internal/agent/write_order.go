@@ -239,7 +239,6 @@ func (g *writeGate) checkAndSubmit(writer any, targets []order.Target, submit fu
 }
 
 // wasOpenAfter reports whether the client had evidently not closed the connection at uptime, or the agent would have seen that close.
-// After false, the client's acknowledgement of the next reply makes it true.
 func (g *writeGate) wasOpenAfter(uptime time.Duration) bool {
 	if g.tcpSocket == nil {
 		return true

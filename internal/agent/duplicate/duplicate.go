@@ -26,8 +26,8 @@ var (
 // Write is one command's write of one key. A collision of its hashes can only refuse a write, or end that refusal early.
 type Write struct {
 	keyHash, digest uint64
-	// IsRelative is set for an increment, which undoes no transaction however late it is.
-	IsRelative bool
+	// IsNew exempts it from ErrLateOriginal.
+	IsNew bool
 }
 
 // NewWrite returns the write of key by a command of kind, with the arguments that apply to key.
@@ -153,7 +153,7 @@ func (c *Connection) CheckWrites(writes []Write, wasOpenAfter func(time.Duration
 			return ErrRepetition
 		}
 		// A write behind its own connection's transaction was sent after that. One that was submitted since the transaction has already replaced it.
-		if write.IsRelative || key.mail.connectionID == c.id || state.last.uptime >= key.mail.uptime {
+		if write.IsNew || key.mail.connectionID == c.id || state.last.uptime >= key.mail.uptime {
 			continue
 		}
 		repetition := state.last

@@ -16,17 +16,20 @@ type Liveness struct {
 	writtenBytes uint64
 }
 
-// Update advances OpenAt to an earlier call, if the client has acknowledged output that followed it. Only Linux reports that, so other systems assume it.
-func (l *Liveness) Update() {
+// Update advances OpenAt to an earlier call, if the client has acknowledged output that followed it. Only Linux reports that, so other systems
+// assume an open socket. isProofPending is set if such output is unacknowledged. Otherwise the next output starts a proof for this call.
+func (l *Liveness) Update() (isProofPending bool) {
 	now := time.Now()
 	acknowledgedBytes, writtenBytes, isKnown := getOutputCounts(l.Socket)
 	switch {
+	case !isKnown:
+		l.OpenAt = now
 	case l.checkpointAt.IsZero():
-	case !isKnown || acknowledgedBytes > l.writtenBytes:
+	case acknowledgedBytes > l.writtenBytes:
 		l.OpenAt = l.checkpointAt
 	case writtenBytes > l.writtenBytes:
-		// A new checkpoint would discard the proof that is on its way.
-		return
+		return true
 	}
 	l.checkpointAt, l.writtenBytes = now, writtenBytes
+	return false
 }
