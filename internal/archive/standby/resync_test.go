@@ -3,7 +3,6 @@ package standby
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -58,14 +57,14 @@ func TestResyncInStepsKeepsEachTagWithinOneCommit(t *testing.T) {
 	const stepCount = 12
 	a.publishSteps(stepCount)
 	pages, err := a.readAllPages(progress)
-	require.ErrorIs(t, err, io.EOF)
+	require.ErrorIs(t, err, follower.ErrEndOfStream)
 	require.Empty(t, pages, "a standby stays at its cut until the resync is complete")
 	a.publishCut()
 
 	keys, startedStep := map[string]bool{}, byte(0)
 	for {
 		pages, err = a.readAllPages(progress)
-		require.ErrorIs(t, err, io.EOF)
+		require.ErrorIs(t, err, follower.ErrEndOfStream)
 		for index, page := range pages {
 			require.LessOrEqual(t, len(page.Entries), record.MaxCommitKeys)
 			require.EqualValues(t, stepCount+2, page.Cut.Sequence)
@@ -95,7 +94,7 @@ func TestStandbyStartsNoResyncThatARecoveryInterrupts(t *testing.T) {
 	a.publishSteps(4)
 	a.publishCut()
 	pages, err := a.readAllPages(progress)
-	require.ErrorIs(t, err, io.EOF)
+	require.ErrorIs(t, err, follower.ErrEndOfStream)
 	require.Empty(t, pages)
 }
 

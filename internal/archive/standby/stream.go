@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"slices"
 
@@ -80,13 +79,13 @@ func openStream(ctx context.Context, loop *transport.Loop, source *archive.Archi
 		err := s.findBatches(source, config)
 		if !follows && errors.Is(err, archive.ErrRecovered) {
 			logger.Warn("the promotion omits the cuts after a recovery of the primary", "cause", err)
-			err = io.EOF
+			err = follower.ErrEndOfStream
 		}
 		sendResult(s.ctx, s.batches, foundBatch{}, err)
 	}()
 	go func() {
 		err := s.explainDamage(source, s.readBatches())
-		if errors.Is(err, io.EOF) && source != nil && s.appliedSequence > 0 {
+		if errors.Is(err, follower.ErrEndOfStream) && source != nil && s.appliedSequence > 0 {
 			err = cmp.Or(s.restartTTLs(source, logger), err)
 		}
 		sendResult(s.ctx, s.pages, nil, err)
@@ -132,10 +131,10 @@ func (s *stream) ReadPage(done func(*follower.Page, error)) {
 // Close implements follower.Stream.
 func (s *stream) Close() { s.cancel() }
 
-// findBatches returns io.EOF after the last one.
+// findBatches returns follower.ErrEndOfStream after the last one.
 func (s *stream) findBatches(source *archive.Archive, config archive.ChangesConfig) error {
 	if source == nil {
-		return io.EOF
+		return follower.ErrEndOfStream
 	}
 	isMerging := true
 	for batch, err := range source.ReadChanges(s.ctx, config) {
@@ -147,7 +146,7 @@ func (s *stream) findBatches(source *archive.Archive, config archive.ChangesConf
 		}
 		isMerging = batch.GetCut().Sequence < s.startedSequence
 	}
-	return io.EOF
+	return follower.ErrEndOfStream
 }
 
 // prefetchBatch waits for the budget, unless isMerging: readBatches may then be holding that while it waits for batch.

@@ -3,7 +3,6 @@ package standby
 import (
 	"crypto/rand"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"slices"
@@ -95,7 +94,7 @@ func TestStreamStartsAtTheCutThatAPredecessorHasStarted(t *testing.T) {
 
 	progress.StartedSequence = 3 * maxMergedBatches
 	_, err := receiveResult(t.Context(), a.openStream(progress, false).pages)
-	require.ErrorIs(t, err, io.EOF, "an archive that ends before that cut gives no page")
+	require.ErrorIs(t, err, follower.ErrEndOfStream, "an archive that ends before that cut gives no page")
 }
 
 func TestObservationPrecedesTheNextCut(t *testing.T) {
@@ -119,7 +118,7 @@ func TestObservationPrecedesTheNextCut(t *testing.T) {
 func (a *testArchive) readWaitingBatches(cursor string) (pages []*follower.Page) {
 	s := &stream{ctx: a.t.Context(), prefetchBudget: semaphore.NewWeighted(maxPrefetchedBytes), batches: make(chan result[foundBatch], 2*maxMergedBatches), pages: make(chan result[*follower.Page], 2*maxMergedBatches)}
 	sendResult(s.ctx, s.batches, foundBatch{}, s.findBatches(a.Archive, archive.ChangesConfig{After: cursor, Selection: allKeys, Incarnation: a.incarnation}))
-	require.ErrorIs(a.t, s.readBatches(), io.EOF)
+	require.ErrorIs(a.t, s.readBatches(), follower.ErrEndOfStream)
 	for len(s.pages) > 0 {
 		pages = append(pages, (<-s.pages).value)
 	}

@@ -1,7 +1,6 @@
 package standby
 
 import (
-	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -36,12 +35,12 @@ func TestPromotionEndsWithTheTTLsOfItsCut(t *testing.T) {
 	a.publishCut(archive.Entry{Key: "{tag}/unchanged", Value: []byte("3"), TTL: time.Minute})
 
 	pages, err := a.readAllPages(progress)
-	require.ErrorIs(t, err, io.EOF)
+	require.ErrorIs(t, err, follower.ErrEndOfStream)
 	require.Len(t, pages, 2)
 	require.Equal(t, &follower.Page{Cut: pages[0].Cut, Entries: expected, StartCursor: pages[0].EndCursor}, pages[1])
 
 	repeated, err := a.readAllPages(wire.StandbyProgress{Cursor: pages[0].EndCursor, AppliedSequence: 2, StartedSequence: 2})
-	require.ErrorIs(t, err, io.EOF)
+	require.ErrorIs(t, err, follower.ErrEndOfStream)
 	require.Equal(t, pages[1:], repeated)
 }
 
@@ -50,6 +49,6 @@ func TestLostFileOfAnAppliedCutStopsNoPromotion(t *testing.T) {
 	progress := a.applyExpiringKeys()
 	require.NoError(t, os.RemoveAll(filepath.Join(a.url, "data")))
 	pages, err := a.readAllPages(progress)
-	require.ErrorIs(t, err, io.EOF)
+	require.ErrorIs(t, err, follower.ErrEndOfStream)
 	require.Empty(t, pages)
 }

@@ -11,7 +11,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -190,7 +189,7 @@ func (f *Follower) reportProgress() {
 }
 
 func (f *Follower) handlePage(page *Page, err error) {
-	if errors.Is(err, io.EOF) && f.config.Promotes {
+	if errors.Is(err, ErrEndOfStream) && f.config.Promotes {
 		if f.config.CheckPromotion == nil {
 			f.promote(nil)
 		} else {

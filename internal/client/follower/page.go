@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"errors"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/writer"
@@ -8,9 +9,12 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
+// ErrEndOfStream follows the last page of a Stream. It is not io.EOF, which the failure of a read can wrap.
+var ErrEndOfStream = errors.New("the stream has no further cut")
+
 // Stream reads the differences between the cuts of an archive.
 type Stream interface {
-	// ReadPage calls done on the loop, never before it returns. Only one call is in progress. The error at the end of the stream is io.EOF.
+	// ReadPage calls done on the loop, never before it returns. Only one call is in progress. The error at the end of the stream is ErrEndOfStream.
 	ReadPage(done func(*Page, error))
 	// Close may be followed by one call of done.
 	Close()

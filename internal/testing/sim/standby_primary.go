@@ -3,7 +3,6 @@ package sim
 import (
 	"cmp"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"time"
@@ -145,7 +144,7 @@ func (s *modelStream) ReadPage(done func(*follower.Page, error)) {
 	s.process.After(drawDuration(c.random, 0, c.settings.operationInterval*pickElement[time.Duration](c.random, 1, 1, 1, 8)), func() {
 		switch newest := s.getNewestSequence(); {
 		case s.lastSequence != nil && s.applied >= *s.lastSequence:
-			done(nil, io.EOF)
+			done(nil, follower.ErrEndOfStream)
 		case s.applied == newest:
 			s.ReadPage(done)
 		default:
