@@ -9,6 +9,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 )
 
 func TestViewDoesNotShowAnExpiredTombstoneAgain(t *testing.T) {
@@ -152,4 +153,30 @@ func TestTombstonesOfAScanEvictNoWatch(t *testing.T) {
 	require.LessOrEqual(t, v.GetBytes(), v.options.MaxBytes)
 	c.World.RunFor(time.Second)
 	require.False(t, v.HasEvictedWatches())
+}
+
+// Each own delete is in the view before its stream has delivered the put, and each refresh overlaps the next.
+func TestOwnDeletesExpireBesideOverlappingRefreshesAndNoValueReturns(t *testing.T) {
+	const delay, maxBytes, liveCount, deleteCount = 40 * time.Millisecond, 100 << 10, 5, 2000
+	for _, tickInterval := range []time.Duration{0, 33 * time.Millisecond} {
+		c, isDeleted := startDefaultClient(t, feed.Config{}), map[string]bool{}
+		c.reader.config.TombstoneRetention = time.Millisecond
+		c.World.Config.NetworkDelay = simnet.Delay{Minimum: delay, Maximum: delay}
+		v := c.reader.NewView(Options{MaxBytes: maxBytes, OnChange: func(item Item) {
+			require.False(t, item.Found && isDeleted[item.Key], "the deleted value of %s has returned", item.Key)
+		}})
+		v.SetTick(c.process.Now(), tickInterval)
+		require.NoError(t, c.watchPrefix(v, "order/"))
+		for index := range deleteCount {
+			deletedKey := fmt.Sprint("order/", index)
+			c.reader.HandleOwnWrite(c.Put(fmt.Sprint("order/", index+liveCount), []byte("value")), c.reader.loop.Now(), func() {})
+			c.reader.HandleOwnWrite(c.Delete(deletedKey, ""), c.reader.loop.Now(), func() { isDeleted[deletedKey] = true })
+			v.overlays.refreshKey("order/absent", func() {})
+			c.World.RunFor(4 * time.Millisecond)
+			require.LessOrEqual(t, v.GetBytes(), int64(maxBytes), "after %d deletes, with a tick of %v", index, tickInterval)
+		}
+		c.World.RunFor(time.Second)
+		require.Len(t, isDeleted, deleteCount)
+		require.False(t, v.HasEvictedWatches())
+	}
 }

@@ -51,8 +51,10 @@ func (t *tombstones) skipsPlainRead(saved *record.Record) bool {
 }
 
 // canExpire reports whether the stream of p has passed the tombstone of key. Until then it may still send an older value.
-func (t *tombstones) canExpire(p *partition, key string) bool {
-	return p.isVerified() && t.view.prefixes.IsUnderLoaded(key)
+// minRequestID is the key's table.State.MinRequestID, or zero without an entry. It covers the refresh of a tombstone from outside the stream.
+// Later verifications do not matter, and those of a client's own writes may always be open.
+func (t *tombstones) canExpire(p *partition, key string, minRequestID uint64) bool {
+	return p.isVerifiedThrough(minRequestID) && t.view.prefixes.IsUnderLoaded(key)
 }
 
 // maxKeptDivisor is the share of Options.MaxBytes up to which a view takes tombstones that it could not expire.
@@ -66,7 +68,7 @@ func (t *tombstones) skipRecord(p *partition, saved *record.Record, keyTag table
 		return false
 	}
 	size := v.GetBytes() + p.publisher.stage.GetSize().AddedBytes
-	if size <= v.options.MaxBytes/maxKeptDivisor || size <= v.options.MaxBytes && t.canExpire(p, saved.Key) ||
+	if size <= v.options.MaxBytes/maxKeptDivisor || size <= v.options.MaxBytes && t.canExpire(p, saved.Key, 0) ||
 		v.table.LookUpTag(keyTag, saved.Key).Entry != nil || p.publisher.stage.FindRecord(saved.Key) != nil || p.values.hasKey(saved.Key) {
 		return false
 	}
@@ -93,7 +95,7 @@ func (t *tombstones) expire(now time.Duration) {
 		if state.IsOverlay && p.source != nil {
 			state.IsOverlay, state.MinRequestID = false, p.queueRefresh(oldest.key)
 		}
-		if !found.Entry.IsVisible() || !t.canExpire(p, oldest.key) {
+		if !found.Entry.IsVisible() || !t.canExpire(p, oldest.key, state.MinRequestID) {
 			t.add(oldest.key, oldest.version)
 			continue
 		}

@@ -25,3 +25,18 @@
 **Cost.** Deleted keys read as version 0.0 sooner. Past that share, a plain read of such a key waits for the watermark of an ordered view, as it does after a commit.
 
 **Tests.** `TestTombstonesOfCommitsLeaveRoomForAReconcile`, `TestTombstonesOfAScanEvictNoWatch`.
+
+## A client's own writes kept every tombstone
+
+**Found by** the core tester, a model. 0.5 has it too.
+
+**How it showed.** A client with `SetTick` committed 900 deletes a second under a prefix of its own view, 80 ms from the nodes. The view had 30 KB of live keys, grew by 150 KiB a second, and evicted the prefix after 15 s.
+
+**Cause.** A tombstone expired only while its range had no open verification. Own commits, and the expiry of own deletes, each start one, and those overlapped.
+
+**Fix.** A tombstone waits for the reconcile, for the staged records, and for the refresh of its own key. A stream never sends an older record after a newer one, so only a tombstone from outside the stream can be followed by its value, and that one gets a refresh.
+The same view now stays at 311 KiB, and at 293 to 317 KiB with `Poll` or with plain deletes, in one run each.
+
+**Cost.** While verifications are open, each expiry scans the stream's open requests.
+
+**Test.** `TestOwnDeletesExpireBesideOverlappingRefreshesAndNoValueReturns`. It also fails, with a returned value, if the expiry ignores the key's refresh.
