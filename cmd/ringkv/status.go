@@ -132,9 +132,10 @@ func printStatus(status *wire.ClusterStatus, showsAllRanges bool) error {
 
 func formatNodeRow(member wire.NodeStatus, leader string) string {
 	report := "-\t-\t-"
-	if member.HasAnswered && leader != "" {
+	// Only a voter has a lag.
+	if member.HasAnswered && leader != "" && member.SlotCount > 0 {
 		report = fmt.Sprintf("%s\t%s\t%v", formatBytes(member.StoredBytes), formatBytes(member.FreeBytes), member.Lag.Round(time.Millisecond))
-	} else if member.FreeBytes > 0 {
+	} else if member.FreeBytes > 0 || member.HasAnswered && leader != "" {
 		report = fmt.Sprintf("%s\t%s\t-", formatBytes(member.StoredBytes), formatBytes(member.FreeBytes))
 	}
 	return fmt.Sprintf("%s\t%s\t%s\t%.1f%%\t%s\t%s", printable.Quote(member.Address), admin.DescribeNodeState(member), printable.Quote(member.Rack),
@@ -146,8 +147,13 @@ func formatRangeRow(current wire.RangeStatus) string {
 	for index, address := range current.Learners {
 		learners[index] = address
 		for _, progress := range current.Copies {
-			if progress.Address == address {
+			switch {
+			case progress.Address != address:
+			case progress.RemainingBytes > 0:
 				learners[index] += fmt.Sprintf(" (%s left)", formatBytes(progress.RemainingBytes))
+			default:
+				// RemainingBytes omits the overwrites that the learner lacks.
+				learners[index] += " (catching up)"
 			}
 		}
 	}

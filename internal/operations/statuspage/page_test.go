@@ -105,6 +105,22 @@ func TestPageOfAnOutageWithoutALeaderHasItsFactsInText(t *testing.T) {
 	}
 }
 
+func TestPageShowsNoZeroForALearnerThatIsBehind(t *testing.T) {
+	status := newStatus(3)
+	status.Ranges = status.Ranges[:1]
+	status.Nodes[0].SlotCount, status.Nodes[0].Lag, status.Ranges[0].Voters = 0, 0, status.Ranges[0].Voters[1:]
+	status.Ranges[0].Learners, status.Ranges[0].Copies = []string{formatAddress(0)}, []wire.CopyStatus{{Address: formatAddress(0), CopiedBytes: 5000}}
+	response := httptest.NewRecorder()
+	NewHandler(Config{
+		GetStatus:   func(context.Context) (*wire.ClusterStatus, error) { return status, nil },
+		GetActivity: func(context.Context, int) (activity.Summary, error) { return activity.Summary{}, nil },
+	}).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/", nil))
+	require.Contains(t, response.Body.String(), "Handoff: catching up")
+	for _, unexpected := range []string{"0 B left", ">0s<", "<progress"} {
+		require.NotContains(t, response.Body.String(), unexpected)
+	}
+}
+
 func TestPageReportsMissingStatus(t *testing.T) {
 	response := httptest.NewRecorder()
 	NewHandler(Config{
