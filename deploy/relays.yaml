@@ -34,8 +34,8 @@ spec:
   serviceName: ringkv-relay
   replicas: 6
   podManagementPolicy: Parallel
-  # Clients may resolve the name of a restarted relay to its old IP address for 30 s.
-  minReadySeconds: 35
+  # Clients may resolve the name of a restarted relay to its old IP address for 30 s, and then take up to 60 s to return to it.
+  minReadySeconds: 100
   selector:
     matchLabels: {app: ringkv-relay}
   template:

@@ -33,12 +33,13 @@ func (f *Feed) countFreeSubscriptions() int {
 const roomStepCount = 64
 
 // ExchangeWatchRoom takes the fewest further subscriptions that another voter of the node's ranges could hold, and returns how many this node could hold.
+// That room ends where the node sets wire.WatchLimit.IsFull, since relays then send it no key.
 func (f *Feed) ExchangeWatchRoom(neighborRoom int) (ownRoom int) {
 	if neighborRoom != f.neighborRoom {
 		f.neighborRoom = neighborRoom
 		f.liftWatchLimits()
 	}
-	ownRoom = max(f.config.MaxSubscriptions-f.subscriptions.cost-f.subscribingCost, 0)
+	ownRoom = max(f.config.MaxSubscriptions-f.config.MaxSubscriptions/fullDivisor-f.subscriptions.cost-f.subscribingCost, 0)
 	return ownRoom - ownRoom%max(f.config.MaxSubscriptions/roomStepCount, 1)
 }
 

@@ -43,3 +43,19 @@ For the first, the client must mark a request as a first load: a relay cannot te
 
 **Left open.** A relay that paces its keys waits at a full node, although another voter has room: `TestRelayLeavesAFullNodeForAVoterWithRoom`. It does not know the other voters' room.
 A blind move would restart the stream that all its clients share, again and again if no voter can hold its keys, which is the bug above.
+
+## A node offered room that relays did not use
+
+**Found by** the core tester, a model.
+
+**How it showed.** One of two relays restarted, so the other had 96,000 keys at one node of 256 MiB. The first relay's node then accepted 8,000 more. When the second relay stopped, 17 of 52 views stayed stale.
+
+**Cause.** A node offered its neighbors room up to its capacity, while relays send it no key past 31/32 of that.
+
+**Fix.** The offered room ends at 31/32. The same run accepts 4,000 more keys, and its highest lag is 0.6 s.
+
+**Cost.** A node refuses new watches a thirty-second of a neighbor's capacity sooner, and only while that neighbor is past its own limit of new watches.
+
+**Test.** `TestRoomThatANodeOffersLeavesItNotFull`.
+
+**Left open.** With three relays, a second restart before the first relay's clients have returned still overfills a source: views lagged by 32 to 39 s in that tester's runs. The manual and the manifest now wait for that return.
