@@ -13,6 +13,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/controller/writers"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 func TestOversizedCommandIsNotForwarded(t *testing.T) {
@@ -125,4 +126,20 @@ func TestNoLeaseLapsesWhileMostNodesCannotReachTheLeader(t *testing.T) {
 	c.world.HoldMessages(nil)
 	c.world.RunFor(10 * time.Second)
 	require.Equal(t, wire.WriterLeaseLapsed, getState())
+}
+
+// No client renews, as when all are paused or cut off, and no further name needs the room.
+func TestPausedWritersStayOpenWhileTheTableHasRoom(t *testing.T) {
+	const nameBytes = 250
+	nameCount := writers.MaxTableBytes / writers.GetEntryBytes(strings.Repeat("0", nameBytes)) * 92 / 100
+	c := startClusterWithNames(t, nameCount, nameBytes)
+	c.world.RunFor(writers.MaxWriterSilence + wire.UnleasedRenewalInterval)
+	endedCount := nameCount
+	for _, current := range c.getLeader().controller.member.GetState().Writers.All() {
+		if current.State == wire.WriterAlive {
+			endedCount--
+		}
+	}
+	require.Less(t, endedCount, nameCount/10, "closed names, of which only those past 90% are expected")
+	knownissue.Expect(t, "fenced writers", func(t require.TestingT) { require.Zero(t, endedCount, "fenced writers") })
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
@@ -423,4 +424,20 @@ func TestOneOfManyConcurrentAcquisitionsPrevails(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Each Acquire of the owner starts a generation, so the keys are never in the ones that the acquirer has read.
+func TestForcedAcquisitionPrevailsOverAnOwnerThatKeepsAcquiring(t *testing.T) {
+	t.Parallel()
+	var call *contendedCall
+	runContentionSeed(t, 1, func(c contention) {
+		owner, acquirer, keys := c.startWriter("owner"), c.startWriter("acquirer"), listGroupKeys(3)
+		require.NoError(t, c.runCall(owner, putTemplate, keys))
+		acquirer.process.Hardware.LinkDelay = newJitteredDelay(300 * millisecond)
+		c.repeatCall(owner, acquireTemplate, keys, 40*millisecond)
+		call = c.startCall(acquirer, forceTemplate, keys)
+		c.RunUntil(callTimeout, func() bool { return call.isDone })
+	})
+	require.NoError(t, call.err)
+	knownissue.Expect(t, "is incomplete", func(t require.TestingT) { require.True(t, call.isDone, "the acquisition is incomplete") })
 }

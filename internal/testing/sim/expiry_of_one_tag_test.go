@@ -12,6 +12,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/relay"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
+	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
@@ -121,4 +123,31 @@ func TestBatchExpiresATransactionalKeyOnlyAfterAVoterConfirmsIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKeysOfCommitsExpireInTimeOnCPUsThatSufficeForPlainKeys(t *testing.T) {
+	t.Parallel()
+	countLateKeys := func(isTransactional bool) (lateCount int) {
+		runSlowDiskScenario(t, 3, func(c *cluster) {
+			c.advanceTime(time.Second)
+			keys := formatKeys("{event}", 17_000)
+			c.storeKeysWithTTL(keys, isTransactional)
+			for _, m := range c.machines {
+				m.process.Hardware = simnet.NewServerHardware(0.005)
+			}
+			c.advanceTime(time.Second + 2*time.Second)
+			for _, key := range keys {
+				if len(c.listMachines(func(m *machine) bool {
+					held, _ := m.node.GetStore().Get(key)
+					return held.Saved.IsLive()
+				})) == len(c.machines) {
+					lateCount++
+				}
+			}
+		})
+		return lateCount
+	}
+	require.Zero(t, countLateKeys(false), "plain keys 2 s after their deadline")
+	lateCount := countLateKeys(true)
+	knownissue.Expect(t, "keys of commits", func(t require.TestingT) { require.Zero(t, lateCount, "keys of commits 2 s after their deadline") })
 }

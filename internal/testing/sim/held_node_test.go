@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 )
 
@@ -74,5 +75,24 @@ func TestHeldNodeThatLagsAsAVoterStaysALearner(t *testing.T) {
 		r.advanceTime(3 * time.Second)
 		require.False(t, r.isVoting(r.slow))
 		require.True(t, r.hasSpareLearner(), "the spares have finished their copies")
+	})
+}
+
+// The held node has lost its votes in a third pause, and regains them only 1 s after it.
+func TestNeighborOfAHeldNodeCanDieJustAfterItsOutage(t *testing.T) {
+	var maxLag time.Duration
+	runSlowNodeScenario(t, 6, 0, func(r *slowNodeRun) {
+		r.holdAfterTwoPauses()
+		r.slow.process.Pause()
+		r.advanceTime(4 * time.Second)
+		r.slow.process.Resume()
+		r.advanceTime(300 * millisecond)
+		r.stopNode(r.neighbor, killProcess)
+		for end := r.Now() + 3*time.Second; r.Now() < end && r.err == nil; r.advanceTime(50 * millisecond) {
+			maxLag = max(maxLag, r.watching.GetLag())
+		}
+	})
+	knownissue.Expect(t, "lag after the neighbor's death", func(t require.TestingT) {
+		require.Less(t, maxLag, time.Second, "lag after the neighbor's death")
 	})
 }

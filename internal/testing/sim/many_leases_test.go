@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/relay"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 )
 
@@ -151,4 +153,37 @@ func TestLeasesOutlastAlternatingStallsOfRelays(t *testing.T) {
 		r.advanceTime(manualLease)
 		require.Zero(r.t, countStoppedWriters(writers))
 	})
+}
+
+// The client's CPU suffices for its renewals, but takes longer than a lease to send the closes.
+func TestCloseOfManyWritersLetsNoLeaseLapse(t *testing.T) {
+	t.Parallel()
+	const writerCount = 1000
+	isLapsed := map[string]bool{}
+	runContentionSeed(t, 1, func(c contention) {
+		process := c.StartProcess("zones")
+		writers := openLeasedWriters(t, c.World, []clientcore.Core{c.connectProcess(process)}, writerCount)
+		process.Hardware.MessageTime = millisecond
+		c.advanceTime(2 * manualLease)
+		require.Zero(t, countStoppedWriters(writers), "fenced writers before the close")
+		process.After(0, func() {
+			for _, open := range writers {
+				open.Close()
+			}
+		})
+		c.advanceTime(15 * time.Second)
+		watch := c.connectClient("watcher").Control.NewWriterWatch("leased-")
+		var handleEvents func([]wire.WriterEvent, error)
+		handleEvents = func(events []wire.WriterEvent, _ error) {
+			for _, event := range events {
+				isLapsed[event.Name] = event.State == wire.WriterLeaseLapsed
+			}
+			watch.Poll(handleEvents)
+		}
+		watch.Poll(handleEvents)
+		c.waitUntil("the state of each name", func() bool { return len(isLapsed) == writerCount })
+	})
+	maps.DeleteFunc(isLapsed, func(_ string, hasLapsed bool) bool { return !hasLapsed })
+	lapsedCount := len(isLapsed)
+	knownissue.Expect(t, "lapsed names", func(t require.TestingT) { require.Zero(t, lapsedCount, "lapsed names") })
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,4 +36,19 @@ func TestSpikeBesideTheSparesOfASlowNodeKeepsItsRate(t *testing.T) {
 		err = runOverload(drawn, load, Options{}).Err
 	}
 	knownissue.Expect(t, "the spike saved", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+// The first of four nodes has a link of 8 Mbit/s, and keeps its votes under the base load. Only some seeds demote it in the spike.
+func TestSpikeDemotesNoNodeThatCarriesTheBaseLoad(t *testing.T) {
+	testutil.SkipIfShort(t, "many seeds to find its expected failure")
+	t.Parallel()
+	const firstSeed, maxSeedCount, symptom = 1044, 40, "the ring changed"
+	drawn, load := drawOverloadSettings(1040)
+	load.hardware[0].LinkBytesPerSecond = 8_000_000 / 8
+	var err error
+	for seed := uint64(firstSeed); seed < firstSeed+maxSeedCount && !strings.Contains(fmt.Sprint(err), symptom); seed++ {
+		drawn.world.Seed = seed
+		err = runOverload(drawn, load, Options{}).Err
+	}
+	knownissue.Expect(t, symptom, func(t require.TestingT) { require.NoError(t, err) })
 }
