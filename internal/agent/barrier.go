@@ -84,7 +84,7 @@ func (c *connection) recordCommand(found *command, name string, arguments [][]by
 		for _, key := range found.listWrittenKeys(name, arguments) {
 			c.recordWrite(borrowKey(key))
 		}
-		c.setWrites(c.appendWrites(nil, found, name, arguments))
+		c.setWrites(c.appendWrites(nil, found, name, arguments), false)
 	}
 }
 

@@ -47,8 +47,11 @@ func (c *connection) appendWrites(writes []duplicate.Write, found *command, name
 }
 
 // setWrites makes writes those of the current command.
-func (c *connection) setWrites(writes []duplicate.Write) {
-	if c.writes = writes; len(writes) > 0 {
+func (c *connection) setWrites(writes []duplicate.Write, hasMail bool) {
+	if c.writes, c.hasMail = writes, hasMail; hasMail {
+		// Its barrier keeps out a repetition, so no later write counts as one.
+		c.duplicates.RecordReceipt(nil)
+	} else if len(writes) > 0 {
 		c.duplicates.RecordReceipt(writes)
 	}
 }

@@ -61,6 +61,12 @@ func TestAcquisitionAllowsEveryWriteThatIsNoRepetition(t *testing.T) {
 	connectRaw(t, address).runCommands("RKV.ACQUIRE {separate}")
 	other.requireReplyLine("SET {separate} 90", "+OK")
 
+	// Only the transaction has written this value, and a barrier keeps out its repetition.
+	source.requireLastLine(formatTrade("{duplicate}", 90, source.getBarrier()), "+OK")
+	source.requireLastLine(formatTrade("{duplicate}", 90, source.getBarrier()), "-EXISTS")
+	source.runCommands("RKV.ACQUIRE {duplicate}")
+	other.requireReplyLine("SET {duplicate} 90", "+OK")
+
 	// This refusal has no block as its cause.
 	source.requireLastLine("RKV.RELEASE {released} 100; SET {released} 90", "-NOTOWNER")
 	source.runCommands("RKV.ACQUIRE {released}")

@@ -112,8 +112,7 @@ func (c *connection) runExec([][]byte) error {
 		}
 		release(finished.writes.done)
 	}()
-	c.setWrites(finished.mail.writes)
-	if c.hasMail = finished.mail.hasMail; !c.hasMail {
+	if c.setWrites(finished.mail.writes, finished.mail.hasMail); !c.hasMail {
 		for _, key := range finished.mail.keys {
 			c.recordWrite(key)
 		}

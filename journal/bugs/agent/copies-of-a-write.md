@@ -36,6 +36,7 @@ A writer of `RKV.OPEN`, or one without the file, lacks its predecessor's blocks.
 **Attempts.** A late original first got `TRYAGAIN`, with that error as the probe. A tester, a model, found that go-redis then repeats a whole pipeline: with no fault, an `INCR` behind the write ran twice in 99 of 100 rounds.
 A busy pool also used up its retries. An error that no client retries would reach programs with no fault, so the write now waits.
 The second window first ended in the callback of a saved write, which can follow its reply, so the next write was refused under load. It now ends at the submission.
+The failed transaction's own writes first counted too, so a pool could not save the acquired value after `EXISTS`.
 A release without a value first counted as a write, which `TestAcquiredAddressIsReleasedDespiteADelivery` caught.
 
 **Tests.** `TestLateOriginalUndoesNoTransaction`, `TestRepeatedWriteSavesNoEffectOfAFailedTransaction` and `TestRestartSavesNoEffectOfAFailedTransaction` fail without the fix.
