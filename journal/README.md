@@ -197,6 +197,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [relay-check.md](measurements/relay-check.md) | Relays under faults, a lossy recovery and credentials, against the manual | |
 | [inbox-check.md](measurements/inbox-check.md) | Gifts, trades, names, counters and pages under faults, against the manual | |
 | [game-check.md](measurements/game-check.md) | Deltas in commits, and the inbox's acceptance tests, under faults and partitions | |
-| [findings-scripts.md](measurements/findings-scripts.md) | The reproductions of earlier faults, the upgrade and the stored data, run on 0.5 | |
+| [findings-scripts.md](measurements/findings-scripts.md) | The reproductions of earlier faults, run on 0.6, and their adapted copies | |
+| [findings-scripts-0.5.md](measurements/findings-scripts-0.5.md) | The reproductions of earlier faults, the upgrade and the stored data, run on 0.5 | |
 | [main-path-check.md](measurements/main-path-check.md) | Deltas, racks and tick mode under faults and in an upgrade, against the manual | |
 | [feed-check.md](measurements/feed-check.md) | Parts, whole slots, the shared watermark and C views under faults, against the manual | |
