@@ -241,3 +241,12 @@ func TestDelayInSocketsNeitherExpiresGrantsNorRestartsTurns(t *testing.T) {
 	assert.LessOrEqual(t, grantCount, controller.GetStats().OpenCostLimit/turnWindow+1, "unanswered grants")
 	assert.Less(t, maxSavedCount, 2*turnRequestCount, "writes of one client, while most have had no turn")
 }
+
+// Each client has 48 KiB of requests, which fit in the window of a turn. A pass over all of them takes 4.3 s.
+func TestEachSmallBacklogGetsATurnWithinTheClientTimeout(t *testing.T) {
+	path, controller := startWarmController()
+	longestGap := path.measureLongestGap(25*time.Second, path.startPausableClients(controller, 1800, 12))
+	knownissue.Expect(t, "a backlog waits for over 10 s", func(t require.TestingT) {
+		require.Less(t, longestGap, 10*time.Second, "a backlog waits for over 10 s")
+	})
+}
