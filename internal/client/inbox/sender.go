@@ -155,7 +155,8 @@ func (s *Sender) removeWait(key string, removed *replyWait) {
 func (s *Sender) checkReply(item view.Item) {
 	for _, waiting := range s.calls[item.Key] {
 		switch stored := parseValue(item.Value); {
-		case item.Version.Compare(waiting.version) < 0 || stored.isPending():
+		case item.Version.Compare(waiting.version) < 0:
+		case stored.isPending() && item.Version.GetOriginalGeneration() == waiting.version.GetOriginalGeneration():
 		case stored.kind == kindReceipt:
 			waiting.finish(stored.Body, nil)
 		default:

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -10,8 +9,10 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/inbox"
 	"github.com/helmsgate/ringkv/internal/client/view"
+	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 func TestTransferIsAppliedOnceWhicheverWriteItsSenderDiesAt(t *testing.T) {
@@ -75,38 +76,79 @@ func TestSubscriptionThatOutgrowsItsViewEndsWithAnError(t *testing.T) {
 	})
 }
 
-func TestSendReplacesAMessageWhoseDeadlineHasPassed(t *testing.T) {
-	const address = "z/{payee}"
-	runDirected(t, 3, func(s *scenario) {
-		cl := s.startWriter("shop")
-		sender := &inbox.Sender{Loop: cl.process, Conditional: cl.newConditionalClient(), Reader: cl.reader}
-		sendMessage := func(id string, ttl time.Duration) (saved record.Version) {
-			message, err := inbox.NewOutgoing(address, id, nil, inbox.SendOptions{TTL: ttl})
-			require.NoError(s.t, err)
-			sender.Send(message, func(version record.Version, err error) {
-				require.NoError(s.t, err)
-				saved = version
-			})
-			s.requireThat("the send", func() bool { return !saved.IsZero() })
-			return saved
+// messageSender sends empty messages to one address.
+type messageSender struct {
+	*inbox.Sender
+	s *scenario
+}
+
+func (s *scenario) startMessageSender() messageSender {
+	cl := s.startWriter("shop")
+	return messageSender{&inbox.Sender{Loop: cl.process, Conditional: cl.newConditionalClient(), Reader: cl.reader}, s}
+}
+
+func (m messageSender) sendMessage(id string, ttl time.Duration) (key string, saved record.Version) {
+	message, err := inbox.NewOutgoing("z/{payee}", id, nil, inbox.SendOptions{TTL: ttl})
+	require.NoError(m.s.t, err)
+	m.Send(message, func(version record.Version, err error) {
+		require.NoError(m.s.t, err)
+		saved = version
+	})
+	m.s.requireThat("the send", func() bool { return !saved.IsZero() })
+	return message.Key, saved
+}
+
+// countVoters returns the number of voters that have a value of key with over minTTL left, or with no TTL.
+func (s *scenario) countVoters(key string, minTTL time.Duration) (count int) {
+	for _, m := range s.listVoters(key) {
+		if _, held := m.node.GetStore().Find(key); held.Saved.IsLive() && (held.Saved.Expiry.TTL == 0 || m.node.GetStore().GetRemainingTTL(key, held.Saved.Expiry) > minTTL) {
+			count++
 		}
+	}
+	return count
+}
+
+func TestSendReplacesAMessageWhoseDeadlineHasPassed(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		sender := s.startMessageSender()
 		for number := range 5 {
 			id := fmt.Sprint("gift-", number)
-			key, first := inbox.GetKey(address, id), sendMessage(id, time.Second)
-			require.Equal(s.t, first, sendMessage(id, 0), "a repetition before the deadline")
+			key, first := sender.sendMessage(id, time.Second)
+			_, repeated := sender.sendMessage(id, 0)
+			require.Equal(s.t, first, repeated, "a repetition before the deadline")
+			var callErr error
+			sender.WaitForReply(key, first, func(_ []byte, err error) { callErr = err })
 			s.advanceTime(200 * millisecond)
-			s.requireThat("the deadline at every voter", func() bool {
-				return !slices.ContainsFunc(s.listVoters(key), func(m *machine) bool {
-					_, held := m.node.GetStore().Find(key)
-					return held.Saved.IsLive() && m.node.GetStore().GetRemainingTTL(key, held.Saved.Expiry) > 1
-				})
-			})
-			second := sendMessage(id, 0)
+			require.NoError(s.t, callErr, "the call before the deadline")
+			s.requireThat("the deadline at every voter", func() bool { return s.countVoters(key, 1) == 0 })
+			sender.sendMessage(id, 0)
 			s.advanceTime(time.Second)
-			for _, m := range s.listVoters(key) {
-				_, held := m.node.GetStore().Find(key)
-				require.True(s.t, held.Saved.IsLive(), "the second message %s of version %v is lost", id, second)
-			}
+			require.Equal(s.t, 3, s.countVoters(key, 0), "voters with the second message %s", id)
+			require.ErrorIs(s.t, callErr, writer.ErrOutcomeUnknown, "the call must not wait for the reply to the second message")
 		}
 	})
+}
+
+// A voter starts a TTL when it stores the record, so its deadline is late by a pause.
+func TestSendAfterADeadlineIsDeliveredDespiteALateVoter(t *testing.T) {
+	t.Parallel()
+	lostCount := 0
+	require.NoError(t, runScenario(drawDirectedSettings(1, 3), Options{}, func(c *cluster) {
+		s := &scenario{cluster: c, t: t}
+		sender := s.startMessageSender()
+		for number := range 30 {
+			id, late := fmt.Sprint("gift-", number), c.machines[number%3]
+			late.process.Pause()
+			key, _ := sender.sendMessage(id, time.Second)
+			s.advanceTime(30 * millisecond)
+			late.process.Resume()
+			s.advanceTime(300 * millisecond)
+			s.requireThat("the deadline at two voters", func() bool { return s.countVoters(key, 1) <= 1 })
+			sender.sendMessage(id, 0)
+			if s.advanceTime(time.Second); s.countVoters(key, 0) == 0 {
+				lostCount++
+			}
+		}
+	}).Err)
+	knownissue.Expect(t, "lost messages", func(t require.TestingT) { require.Zero(t, lostCount, "lost messages") })
 }
