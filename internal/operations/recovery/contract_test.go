@@ -247,6 +247,10 @@ func (collectingDestination) DeliverMessages(context.Context) error             
 func (collectingDestination) CheckEntries(context.Context, []backup.Entry) error { return nil }
 func (collectingDestination) CheckCluster(context.Context) error                 { return nil }
 
+func (collectingDestination) ListMarkers(context.Context) ([]backup.Marker, error) { return nil, nil }
+func (collectingDestination) WriteMarker(context.Context, backup.Marker) error     { return nil }
+func (collectingDestination) DeleteMarker(context.Context, string) error           { return nil }
+
 func (d collectingDestination) WriteEntries(_ context.Context, entries []backup.Entry) error {
 	for _, entry := range entries {
 		d.entries[entry.Key] = entry
