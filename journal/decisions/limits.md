@@ -81,7 +81,7 @@ The reviewer, a model, rejected this as a limit: voters could refuse a generatio
 |---|---|---|
 | A bucket loses all of its newest objects, and the reader has no source cluster to ask (0.6) | Limit. What remains is, byte for byte, the archive of workers that stopped then. The restore prints the time of its cut. The loss of a manifest beside its receipt, or before a later cut, is an error, and a running worker continues with a resync. The reviewer, a model, accepted this only for such a reader: a restore into the source [asks that](../bugs/archive/latest-selects-an-old-cut.md) | `TestLossOfTheNewestManifestIsAnError`, `TestRunningWorkersRepairTheirArchive` |
 | A time that only a wrong clock has shown (0.6) | The reviewer rejected the proposal: [a time that a clock has jumped over is now refused](../bugs/archive/clock-jump-selects-an-old-cut.md). A time that a wrong clock has shown, and no other, still selects its cut | `TestWrongClockGivesTheRightCutOrAnError`, `TestTimeThatAClockHasJumpedOverIsRefused` |
-| Every round trip to a voter takes over about 1 s (0.6) | Limit, for an error of one round trip, which is as far as the reviewer, a model, accepted it. An excess of over a second from faster round trips, or of more than one round trip, stays a known issue. Take two runs with a round trip of 2 s, spent on the request in one and on the reply in the other, and a node's clock shifted to match. The coordinator sees the same messages, while a key has 2 s less left in the second. One stored TTL ends early in the first, or is 2 s too long in the second, unless there is no cut. The cut that stores a key has since escaped this, by taking the voter's own snapshot as the instant of that key. The proof holds for a later cut, which does not read the key, and has one age for all voters. With a near node the excess there is now that round trip and the 0.3 s that every TTL gets | `TestDistantVotersLengthenAnArchivedTTLByOneRoundTrip` |
+| Every round trip to a voter takes over about 1 s (0.6) | Limit, for an error of one round trip, which is as far as the reviewer, a model, accepted it. An excess of over a second from faster round trips, or of more than one round trip, stays a known issue. Take two runs with a round trip of 2 s, spent on the request in one and on the reply in the other, and a node's clock shifted to match. The coordinator sees the same messages, while a key has 2 s less left in the second. One stored TTL ends early in the first, or is 2 s too long in the second, unless there is no cut. The cut that stores a key has since escaped this, by taking the voter's own snapshot as the instant of that key. The proof holds for a later cut, which does not read the key, and has one age for all voters | `TestDistantVotersLengthenAnArchivedTTLByOneRoundTrip` |
 | A value in a stored file turns corrupt (0.6) | The reviewer rejected the first proposal, since no worker read a merged file again. A [scrub](../bugs/archive/status-counts-corrupt-points.md) now does. Limit, which the reviewer accepted: the status counts the cut until the scrub reaches the file, since a file can turn corrupt just after any read. A restore fails, and returns no wrong value | `TestStatusOmitsAPointWhoseValueTurnsCorruptAfterItsMerge`, `TestDamageToAnyObjectGivesAnErrorOrTheRightState` |
 
 ## A state from within an unmarked run

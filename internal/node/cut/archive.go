@@ -35,9 +35,6 @@ func (c *Coordinator) MarkCut(last wire.CutNumber, isResync, isCopying bool, don
 			}
 			if c.config.Ring.FormatVersion < wire.FormatVersion6 {
 				// A node of release 0.5 lists no remaining TTL in a resync, so the age is not yet reliable.
-				for _, reading := range plan.readings {
-					plan.TTLMargin = max(plan.TTLMargin, minTTLMargin+reading.maxError)
-				}
 				plan.readings = nil
 			}
 			done(plan, err)

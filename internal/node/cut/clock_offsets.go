@@ -83,15 +83,13 @@ func (p *Plan) setInstant(offsets []*clockOffset) {
 		p.instant = min(p.instant, offset.opened.Time-offset.upper)
 	}
 	for _, offset := range offsets {
-		if offset.opened.ID == 0 {
-			p.TTLMargin = max(p.TTLMargin, minTTLMargin+offset.getError())
-			continue
-		}
-		reading := clockReading{offset.opened, offset.getError()}
-		reading.Time = p.instant + offset.lower
-		p.readings = append(p.readings, reading)
-		if delay := offset.opened.Time - reading.Time; delay >= minSnapshotDelay {
-			p.SnapshotDelays[offset.voter.node] = delay
+		p.TTLMargin = max(p.TTLMargin, minTTLMargin+offset.getError())
+		if reading := offset.opened; reading.ID != 0 {
+			reading.Time = p.instant + offset.lower
+			p.readings = append(p.readings, reading)
+			if delay := offset.opened.Time - reading.Time; delay >= minSnapshotDelay {
+				p.SnapshotDelays[offset.voter.node] = delay
+			}
 		}
 	}
 }

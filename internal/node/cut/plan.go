@@ -44,7 +44,7 @@ type Plan struct {
 	SnapshotDelays map[ring.NodeID]time.Duration `json:",omitempty"`
 	// instant is the time of the TTLs on the coordinator's clock. readings has the clock of each node of format version 6 at that time.
 	instant  time.Duration
-	readings []clockReading
+	readings []wire.NodeClock
 }
 
 // ListResyncParts returns the parts of p that need a resync.
@@ -70,7 +70,7 @@ func (p *Plan) ListMissing(stale Spans) Spans {
 	return stale.Intersect(p.Missing)
 }
 
-// ContinueCopy sets the stale slots, the age and the margin of p, for a copy that has the Stale, Age, Clocks and HasAgeGap of base.
+// ContinueCopy sets the stale slots and the age of p, for a copy that has the Stale, Age, Clocks and HasAgeGap of base.
 // The age is defaultAge if no clock has a reading, or if the clocks are far ahead of it and no slot's changes are known.
 func (p *Plan) ContinueCopy(base Round, defaultAge time.Duration) {
 	p.Stale = base.Stale.Union(p.getUntrackedSlots()...)
@@ -84,7 +84,6 @@ func (p *Plan) ContinueCopy(base Round, defaultAge time.Duration) {
 	}
 	p.Age = max(age, base.Age)
 	p.Elapsed, p.Clocks = p.Age-base.Age, updateReferences(base.Clocks, p.readings, p.Age)
-	p.TTLMargin = max(p.TTLMargin, minTTLMargin+getAgeError(p.Clocks, p.readings, p.Age))
 }
 
 // GetArchivedTTL returns what the archive stores for the record of page at index: its TTL, and the age that passes before that runs down.

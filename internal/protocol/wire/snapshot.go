@@ -153,8 +153,6 @@ type NodeClock struct {
 	// ID differs between two processes of Node, and is zero for no reading.
 	ID   uint64        `json:"id,string"`
 	Time time.Duration `json:"time"`
-	// IsImprecise marks a reference that was set through slow round trips, and so may be late. No message has it.
-	IsImprecise bool `json:"is_imprecise,omitempty"`
 }
 
 // SnapshotReply answers SnapshotCommand and ReadSnapshot. StatusWrongNode means

@@ -34,8 +34,9 @@ Each restart of a near node also cost a resync of all slots. No backup is worse 
    An entry now has a TTL of at most 0.6 s above its voter's, and a **delay** that the age runs down first. Their sum is the former TTL. The delay is in the frame that 0.5 skips, so 0.5 reads the sum, which is never too short. A healthy round stores none.
    Storing the key again in the next cut would have kept the format, but another pair of voters need not list it.
 2. An export stores its voters' TTLs, since its snapshots show one instant, and adds their delays to the round's margin, which only a later round uses. A put that is saved after its snapshot is in the next round's changes.
-3. The margin had the largest error of any voter, which is already in that voter's delay. It now has only the error of the age. A distant clock gets a reference by which it is never ahead, and counts only while no near one answers.
-   Giving distant clocks no reference would make each restart of the only near node a resync of all slots.
+3. **Undone.** The margin had only the error of the age, and a distant clock got a reference by which it was never ahead. That saved a round trip in later cuts, if one node was near.
+   But a new process got its late reference from an age that already followed late ones. The tester of TTLs, a model, saw each restart of a node add 0.25 s to every archived TTL at a round trip of 250 ms, without a bound.
+   A reference without that bias can be ahead by its error, which the margin must then cover. So the references and the margin are again those of the third attempt.
 
 A TTL in the storing cut is now at least what its own voter had at its snapshot. If that snapshot was over 0.3 s after the first one, the first may have had more.
 
@@ -43,13 +44,12 @@ A TTL in the storing cut is now at least what its own voter had at its snapshot.
 |---|---|---|
 | 1 s to every node, in the storing cut | 2.3 s | Under 1 s, and at most 0.6 s by construction |
 | 1 s to every node, in an export of one round | 1.0 s | Under 0.1 s |
-| 0.65 s to two voters of three, in later cuts | 1.6 s | Under 1 s |
-| 0.6 s to every node, in later cuts | | 1.5 s |
+| 0.65 s to two voters of three, in later cuts | 1.6 s | 1.6 s |
 
-**What remains.** With no near clock, a later cut has 0.3 s and two round trips: one for the voter's offset, and one because the age jumps if the replies get faster. A near node that returns gets its reference at that late age, so the margin stays.
+**What remains.** A later cut has 0.3 s and up to two round trips: one for the voter's offset, and one because the age jumps if the replies get faster.
 The coordinator's own clock would remove the second, and was not built: each change of coordinator would then either add a round trip to all stored TTLs, without a bound, or need a resync of all slots over the slow links.
 Nodes that are near each other could compare their clocks themselves, so this is no limit. Nor is the 0.3 s, by which a round trip of 0.7 to 1 s to one voter exceeds a second.
 
 **Tests.** `TestLateRoundShortensNoTTLBelowThatOfItsSnapshots` fails with the second attempt. `TestConsecutiveLateRoundsLengthenNoArchivedTTL` bounds the excess of the third.
-These fail without the fifth: `TestPutThatIsSavedLongAfterItsCutNeitherGainsNorLosesTTL`, `TestConsecutiveRoundsOfDistantSnapshotsLengthenNoArchivedTTL`, `TestSlowRoundTripsLengthenNoTTLInTheCutThatStoresIt`, `TestLateRepliesLengthenNoExportedTTL` and `TestDistantVotersLengthenAnArchivedTTLByOneRoundTrip`.
-`TestLossOfTheOnlyNearNodeShortensNoArchivedTTL` checks the change of clocks, and the archive's model has delays through every merge. `TestCoordinatorThatIsFarFromAllNodesLengthensNoArchivedTTL` is expected to fail.
+These fail without the fifth: `TestPutThatIsSavedLongAfterItsCutNeitherGainsNorLosesTTL`, `TestConsecutiveRoundsOfDistantSnapshotsLengthenNoArchivedTTL`, `TestSlowRoundTripsLengthenNoTTLInTheCutThatStoresIt` and `TestLateRepliesLengthenNoExportedTTL`. `TestRestartsOfDistantNodesLengthenNoArchivedTTL` fails with its third part.
+`TestLossOfTheOnlyNearNodeShortensNoArchivedTTL` checks the change of clocks, and the archive's model has delays through every merge. `TestDistantVotersLengthenAnArchivedTTLByOneRoundTrip` and `TestCoordinatorThatIsFarFromAllNodesLengthensNoArchivedTTL` are expected to fail.
