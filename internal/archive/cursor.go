@@ -72,6 +72,19 @@ func (a *Archive) GetStartedSequence(text string, selection Selection) (uint64, 
 	return parsed.partial.sequence, err
 }
 
+// OpenStateAtCursor opens the last cut whose changes the cursor text has. It returns an ErrCursorInvalid if a has another cut of that number.
+func (a *Archive) OpenStateAtCursor(ctx context.Context, text string) (*State, error) {
+	parsed, err := a.decodeCursor(text)
+	if err != nil {
+		return nil, err
+	}
+	state, err := a.OpenState(ctx, parsed.complete.sequence)
+	if err == nil && state.GetCut().getReference() != parsed.complete {
+		return nil, fmt.Errorf("%w: the archive has another cut %d than the cursor", ErrCursorInvalid, parsed.complete.sequence)
+	}
+	return state, err
+}
+
 // parseCursor accepts the empty text as the position before all keys.
 func (a *Archive) parseCursor(text string, selection Selection) (parsed cursor, err error) {
 	if text == "" {

@@ -37,7 +37,7 @@ func (a *testArchive) readAllPages(progress wire.StandbyProgress) (pages []*foll
 	s := a.openStream(progress, false)
 	defer s.Close()
 	for {
-		page, err := receiveResult(a.t.Context(), s.pages)
+		page, err := s.receivePage()
 		if err != nil {
 			return pages, err
 		}

@@ -123,9 +123,23 @@ func receiveResult[T any](ctx context.Context, results <-chan result[T]) (value 
 // ReadPage implements follower.Stream.
 func (s *stream) ReadPage(done func(*follower.Page, error)) {
 	go func() {
-		page, err := receiveResult(s.ctx, s.pages)
+		page, err := s.receivePage()
 		s.loop.Post(func() { done(page, err) })
 	}()
+}
+
+// receivePage skips the nil pages of waitForSavedPages.
+func (s *stream) receivePage() (page *follower.Page, err error) {
+	for page == nil && err == nil {
+		page, err = receiveResult(s.ctx, s.pages)
+	}
+	return page, err
+}
+
+// waitForSavedPages returns once the follower asks for a further page, before which it saves the last one and its progress.
+func (s *stream) waitForSavedPages() error {
+	sendResult(s.ctx, s.pages, nil, nil)
+	return s.ctx.Err()
 }
 
 // Close implements follower.Stream.

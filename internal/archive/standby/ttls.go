@@ -12,6 +12,9 @@ import (
 // restartTTLs ends the stream of a promotion with the keys that have a TTL at the last cut. A standby's deadlines have run since it saved
 // each key, also while the primary was down. The pages change no value, so the standby stays at that cut if the promotion is interrupted.
 func (s *stream) restartTTLs(source *archive.Archive, logger *slog.Logger) error {
+	if err := s.waitForSavedPages(); err != nil {
+		return err
+	}
 	logger.Info("the standby has its last cut, and restarts the TTLs from there; --skip-archive would omit only this step", "cut", s.appliedSequence)
 	err := s.readExpiringKeys(source)
 	if errors.Is(err, archive.ErrDamaged) || errors.Is(err, archive.ErrNoRestorePoint) {
@@ -23,7 +26,7 @@ func (s *stream) restartTTLs(source *archive.Archive, logger *slog.Logger) error
 }
 
 func (s *stream) readExpiringKeys(source *archive.Archive) error {
-	state, err := source.OpenState(s.ctx, s.appliedSequence)
+	state, err := source.OpenStateAtCursor(s.ctx, s.appliedCursor)
 	if err != nil {
 		return err
 	}

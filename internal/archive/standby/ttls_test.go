@@ -1,8 +1,11 @@
 package standby
 
 import (
+	"context"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,4 +54,42 @@ func TestLostFileOfAnAppliedCutStopsNoPromotion(t *testing.T) {
 	pages, err := a.readAllPages(progress)
 	require.ErrorIs(t, err, follower.ErrEndOfStream)
 	require.Empty(t, pages)
+}
+
+// The log line tells the operator that --skip-archive loses no write.
+func TestTTLStepIsLoggedOnlyAfterTheLastCutIsSaved(t *testing.T) {
+	a := newTestArchive(t)
+	progress := a.applyExpiringKeys()
+	var output strings.Builder
+	ctx, cancel := context.WithCancel(t.Context())
+	s := &stream{ctx: ctx, pages: make(chan result[*follower.Page]), appliedSequence: 1, appliedCursor: progress.Cursor}
+	// The follower ends while it saves the last page, and so asks for no further one.
+	cancel()
+	logger := slog.New(slog.NewTextHandler(&output, nil))
+	require.ErrorIs(t, s.restartTTLs(a.Archive, logger), context.Canceled)
+	require.Empty(t, output.String())
+
+	s = openStream(t.Context(), a.loop, a.Archive, progress, false, logger)
+	defer s.Close()
+	_, err := s.receivePage()
+	require.NoError(t, err)
+	require.Contains(t, output.String(), "restarts the TTLs")
+}
+
+// No batch follows the cursor while a resync is unfinished, so none shows that the bucket was rolled back.
+func TestPromotionTakesNoKeysFromAnotherHistory(t *testing.T) {
+	a := newTestArchive(t)
+	progress := a.applyFirstCut()
+	rolledBackURL := t.TempDir()
+	require.NoError(t, os.CopyFS(rolledBackURL, os.DirFS(a.url)))
+	a.publishCut(archive.Entry{Key: "key", Value: []byte("applied"), TTL: time.Hour})
+	progress = wire.StandbyProgress{Cursor: a.readWaitingBatches(progress.Cursor)[0].EndCursor, AppliedSequence: 2, StartedSequence: 2}
+
+	rolledBack := openTestArchive(t, rolledBackURL)
+	rolledBack.publishCut(archive.Entry{Key: "key", Value: []byte("other"), TTL: time.Hour})
+	rolledBack.publishSteps(1)
+	pages, err := rolledBack.readAllPages(progress)
+	require.Empty(t, pages)
+	require.ErrorIs(t, err, archive.ErrCursorInvalid)
+	require.ErrorContains(t, err, "--skip-archive")
 }
