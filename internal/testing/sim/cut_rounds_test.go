@@ -253,7 +253,8 @@ func TestLateRoundShortensNoTTLBelowThatOfItsSnapshots(t *testing.T) {
 			return w.records[s.key].Expiry.TTL
 		},
 		"export": func(s *scenario, _ *archiver) time.Duration {
-			return s.exportKey().Expiry.TTL
+			// An export stores no margin, and its snapshots follow the put by a few round trips.
+			return s.exportKey().Expiry.TTL + 50*millisecond
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -265,8 +266,7 @@ func TestLateRoundShortensNoTTLBelowThatOfItsSnapshots(t *testing.T) {
 				startTime := s.Now()
 				ttl := readTTL(s, w)
 				require.GreaterOrEqual(s.t, s.Now()-startTime, flushTime/2)
-				// The snapshots follow the put by a few round trips.
-				require.GreaterOrEqual(s.t, ttl, time.Hour-50*millisecond)
+				require.GreaterOrEqual(s.t, ttl, time.Hour)
 				require.LessOrEqual(s.t, ttl, time.Hour+time.Second)
 				s.setSyncTime(millisecond)
 				s.advanceTime(2 * flushTime)
@@ -277,13 +277,20 @@ func TestLateRoundShortensNoTTLBelowThatOfItsSnapshots(t *testing.T) {
 }
 
 // exportKey returns the record of s.key in a new export.
-func (s *scenario) exportKey() (exported record.Record) {
+func (s *scenario) exportKey() record.Record {
+	_, exported := s.exportRound(cut.NewExport(1<<63 + lastSeries.Add(1)))
+	return exported
+}
+
+// exportRound returns the round of an export that follows base, and the record of s.key at its cut.
+func (s *scenario) exportRound(base cut.Round) (round cut.Round, exported record.Record) {
 	process := s.StartProcess(fmt.Sprint("exporter-", s.Now()))
 	coordinator := cut.NewCoordinator(cut.Config{Loop: process, Network: process, Ring: s.ring, RequestTimeout: 10 * time.Second})
 	defer coordinator.Close()
 	var results []error
-	coordinator.TakeCut(cut.NewExport(1<<63+lastSeries.Add(1)), func(_ cut.Round, err error) {
+	coordinator.TakeCut(base, func(taken cut.Round, err error) {
 		require.NoError(s.t, err)
+		round = taken
 		coordinator.ReadCut(allKeys, func(page cut.Page, done func()) {
 			if index := slices.IndexFunc(page.Records, func(read record.Record) bool { return read.Key == s.key }); index >= 0 {
 				exported = page.Records[index]
@@ -293,7 +300,7 @@ func (s *scenario) exportKey() (exported record.Record) {
 	})
 	s.requireThat("the export", func() bool { return len(results) > 0 })
 	require.NoError(s.t, results[0])
-	return exported
+	return round, exported
 }
 
 func TestConsecutiveRoundsOfDistantSnapshotsLengthenNoArchivedTTL(t *testing.T) {

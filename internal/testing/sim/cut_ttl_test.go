@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/node/cut"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
@@ -21,6 +22,8 @@ type slowLinks struct {
 	owner                    *client
 	distant                  []*machine
 	requestDelay, replyDelay time.Duration
+	// areRenewalsFast exempts the requests by which a coordinator reads a clock again.
+	areRenewalsFast bool
 	// claimTTL is what the voters had left of the TTL of the key at the first snapshot of the last round.
 	claimTTL time.Duration
 }
@@ -38,7 +41,7 @@ func (s *scenario) startSlowLinks(distant ...*machine) *slowLinks {
 			if typed.Action == wire.SnapshotClaim && !claimedCuts[typed.Target.CutID] {
 				claimedCuts[typed.Target.CutID], l.claimTTL = true, s.getLowestTTL()-l.getFirstSnapshotDelay()
 			}
-			if typed.Action != wire.SnapshotDiscard {
+			if typed.Action != wire.SnapshotDiscard && (typed.Action != wire.SnapshotRenew || !l.areRenewalsFast) {
 				node, delay, name = to, l.requestDelay, fmt.Sprint(typed.Target, typed.RequestID)
 			}
 		case *wire.SnapshotReply:
@@ -113,6 +116,24 @@ func TestLateRepliesLengthenNoExportedTTL(t *testing.T) {
 		s.advanceTime(time.Second)
 		l.replyDelay = time.Second
 		require.InDelta(s.t, s.getLowestTTL(), s.exportKey().Expiry.TTL, float64(100*millisecond))
+		s.saveThroughClient(l.owner, history.Delete, s.key)
+	})
+}
+
+// The age counts from the first snapshot of a round, so the margin must cover the time from there to those of the key's voters.
+func TestLateSnapshotsShortenNoTTLInALaterRoundOfAnExport(t *testing.T) {
+	runDirectedSeeds(t, 1, 5, func(*settings) {}, func(s *scenario) {
+		l := s.startSlowLinks(s.a, s.b, s.c)
+		s.putExpiring(l.owner, time.Hour)
+		s.advanceTime(time.Second)
+		l.requestDelay, l.areRenewalsFast = 500*millisecond, true
+		first, stored := s.exportRound(cut.NewExport(1<<63 + lastSeries.Add(1)))
+		l.requestDelay = 0
+		s.advanceTime(time.Second)
+		second, current := s.exportRound(first.GetBase([]wire.ScanInterval{cut.AllKeys}))
+		require.False(s.t, second.HasAgeGap)
+		excess := stored.Expiry.TTL + first.TTLMargin - (second.Age - first.Age) - current.Expiry.TTL
+		require.InDelta(s.t, time.Second/2, excess, float64(time.Second/2))
 		s.saveThroughClient(l.owner, history.Delete, s.key)
 	})
 }
