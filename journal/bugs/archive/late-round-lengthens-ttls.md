@@ -52,4 +52,4 @@ Nodes that are near each other could compare their clocks themselves, so this is
 
 **Tests.** `TestLateRoundShortensNoTTLBelowThatOfItsSnapshots` fails with the second attempt. `TestConsecutiveLateRoundsLengthenNoArchivedTTL` bounds the excess of the third.
 These fail without the fifth: `TestPutThatIsSavedLongAfterItsCutNeitherGainsNorLosesTTL`, `TestConsecutiveRoundsOfDistantSnapshotsLengthenNoArchivedTTL`, `TestSlowRoundTripsLengthenNoTTLInTheCutThatStoresIt` and `TestLateRepliesLengthenNoExportedTTL`. `TestRestartsOfDistantNodesLengthenNoArchivedTTL` fails with its third part.
-`TestLossOfTheOnlyNearNodeShortensNoArchivedTTL` checks the change of clocks, and the archive's model has delays through every merge. `TestDistantVotersLengthenAnArchivedTTLByOneRoundTrip` and `TestCoordinatorThatIsFarFromAllNodesLengthensNoArchivedTTL` are expected to fail.
+`TestLossOfTheOnlyNearNodeShortensNoArchivedTTL` checks the change of clocks, `TestLateSnapshotsShortenNoTTLInALaterRoundOfAnExport` the margin of an export, and the archive's model has delays through every merge. `TestDistantVotersLengthenAnArchivedTTLByOneRoundTrip` and `TestCoordinatorThatIsFarFromAllNodesLengthensNoArchivedTTL` are expected to fail.

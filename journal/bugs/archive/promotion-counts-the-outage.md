@@ -12,7 +12,7 @@ A cut that the archive can no longer give whole causes a warning, and stops no p
 
 **Two bugs of that fix.**
 
-- The tester of TTLs, a model, found that the step was logged once the follower had received the last page, before it had saved that. `--skip-archive`, which the line offers, then lost those cuts, or was refused. The stream now waits until the follower asks for a further page: `TestTTLStepIsLoggedOnlyAfterTheLastCutIsSaved`.
+- The tester of TTLs, a model, found that the step was logged once the follower had received the last page, before it had saved that. `--skip-archive`, which the line offers, then lost those cuts, or was refused. The stream now waits until the follower asks for a further page: `TestTTLStepIsLoggedOnlyAfterTheLastCutIsSaved`. The tester's script waited for the line during a partition, so its adapted copy ends the partition after 15 s.
 - The step opened its cut by number. After a rollback of the bucket, with an unfinished resync behind that number, no batch showed the other history, and its values replaced the standby's. A model's review suspected it, and `TestPromotionTakesNoKeysFromAnotherHistory` confirmed it. The cut must now have the cursor's ID, or `promote` fails and offers `--skip-archive`.
 
 **Not built.** The standby's uptime could follow the archive's age, or go back at the promotion, which would cost nothing for each key. But voters adopt each other's earlier deadlines, so one that has moved its clock would take back the deadlines of one that has not.
