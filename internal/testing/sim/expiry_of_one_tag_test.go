@@ -86,10 +86,7 @@ func TestBatchExpiresATransactionalKeyOnlyAfterAVoterConfirmsIt(t *testing.T) {
 			}
 		},
 		"inconsistent slot": func(c *cluster, voters []*machine, _ []*wire.ExpiryProposal) {
-			chain := &record.IntentChain{Previous: record.Version{Generation: 1, Counter: 1}}
-			header := record.Header{Version: record.Version{Generation: 1, Counter: 2}, Transactional: true, Chain: chain}
-			request := &wire.Write{RequestID: 1, Incarnation: c.ring.Incarnation, Writer: record.NamelessWriter, Record: record.Record{Key: "{event}1", Header: header}}
-			c.operator.sendRequest(voters[0].address, request, func(wire.Message) {})
+			c.writeOverMissedVersion(voters[0], "{event}1")
 			c.waitUntil("a write over a missed version", func() bool {
 				return !slices.ContainsFunc(voters, func(m *machine) bool { return m.node.GetReplica().IsSlotConsistent(ring.HashKey(key)) })
 			})

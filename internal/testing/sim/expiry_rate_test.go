@@ -101,7 +101,16 @@ func TestEphemeralKeyOvertakesOverdueKeysWhichTheStatusShows(t *testing.T) {
 	})
 }
 
-// A purge must not wait for a moment at which no transactional key of its range is changing.
+// writeOverMissedVersion sends m a transactional write of key whose previous version no voter has. It makes the slot of key inconsistent until the next barrier.
+func (c *cluster) writeOverMissedVersion(m *machine, key string) {
+	chain := &record.IntentChain{Previous: record.Version{Generation: 1, Counter: 1}}
+	header := record.Header{Version: record.Version{Generation: 1, Counter: 2}, Transactional: true, Chain: chain}
+	request := &wire.Write{RequestID: 1, Incarnation: c.ring.Incarnation, Writer: record.NamelessWriter, Record: record.Record{Key: key, Header: header}}
+	c.operator.sendRequest(m.address, request, func(wire.Message) {})
+}
+
+// A purge must not wait for a moment at which every slot of its range is consistent.
+// Commits and expiries keep their slots consistent, so each step also writes another key over a version that the voters have missed.
 func TestTombstonesOfCommitsArePurgedWhileOthersExpire(t *testing.T) {
 	t.Parallel()
 	runSlowDiskScenario(t, 3, func(c *cluster) {
@@ -113,7 +122,11 @@ func TestTombstonesOfCommitsArePurgedWhileOthersExpire(t *testing.T) {
 			require.NoError(t, commit.SetMembers([]writer.Operation{{Key: fmt.Sprintf("{%d}a", number), Timer: timer}, {Key: fmt.Sprintf("{%d}b", number), Timer: timer}}))
 			commit.Handler = c.countSaves(&savedCount)
 			owner.Submit(commit)
+			c.writeOverMissedVersion(c.machines[0], fmt.Sprint("{unexpiring}", number))
 			c.advanceTime(step)
+			for _, m := range c.machines {
+				require.False(t, number >= int(time.Second/step) && m.node.GetReplica().IsSlotConsistent(ring.HashKey("{unexpiring}")), "consistency at step %d", number)
+			}
 		}
 		for _, m := range c.machines {
 			require.Greater(t, m.node.GetReplica().GetStats().Purges, uint64(2*8*time.Second/step))
