@@ -10,4 +10,4 @@
 
 **Cost.** Such a command on an absent unowned key takes one write, and leaves a tombstone until its purge.
 
-**Test.** `TestDeleteOfAnAbsentUnownedKeySavesATombstone`.
+**Tests.** `TestDeleteOfAnAbsentUnownedKeySavesATombstone`, and `TestDeleteOfAnAbsentUnownedKeyFailsUnlessItsTombstoneIsSaved` for a reply that precedes the save.
