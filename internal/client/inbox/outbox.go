@@ -26,6 +26,7 @@ const transferOverheadBytes = 2 << 10
 //  3. The marker is deleted.
 //
 // For example, a zone dies after step 1, and the message is acknowledged and deleted. Its adopter finds the entry, is refused step 1, and continues with step 2.
+// An earlier owner of the entry can repeat step 1 until the marker's range has its fence, which a listing sends. So step 3 of a listed key waits for the listings.
 type Outbox struct {
 	config Config
 	// transfers is indexed by ID, which an entry shares with its marker.
@@ -33,6 +34,8 @@ type Outbox struct {
 	// listingCount is the number of calls of Resume that have yet to list every range. It has been positive since listingStartTime.
 	listingCount     int
 	listingStartTime time.Duration
+	// unfencedTransfers wait with step 3 until listingCount is zero.
+	unfencedTransfers []*transfer
 	// progressTime is when a transfer or a listing last ended.
 	progressTime time.Duration
 	idleWaiters  []func()
@@ -48,6 +51,8 @@ type transfer struct {
 	startTime     time.Duration
 	reservedBytes int64
 	failureCount  int
+	// isResumed is set unless this writer has committed the entry.
+	isResumed bool
 }
 
 func newOutbox(config Config) *Outbox {
@@ -128,12 +133,21 @@ func (o *Outbox) listKeys(failureCount int) {
 	o.config.Writer.ListOutbox(o.config.ListTimeout, func(keys []string, err error) {
 		o.ResumeKeys(keys)
 		if err == nil || o.config.Writer.IsStopped() {
-			o.listingCount--
-			o.recordProgress()
+			o.endListing()
 		} else {
 			o.retryLater(failureCount, func() { o.listKeys(failureCount + 1) })
 		}
 	})
+}
+
+func (o *Outbox) endListing() {
+	if o.listingCount--; o.listingCount == 0 {
+		for _, t := range o.unfencedTransfers {
+			t.deleteKey(t.markerKey, t.finish)
+		}
+		o.unfencedTransfers = nil
+	}
+	o.recordProgress()
 }
 
 func (o *Outbox) retryLater(failureCount int, retry func()) {
@@ -142,7 +156,8 @@ func (o *Outbox) retryLater(failureCount int, retry func()) {
 
 // resumeKey starts a transfer from the first of its keys. An entry precedes its marker, unless its range is listed later.
 func (o *Outbox) resumeKey(key string) {
-	switch t, isNew := o.findOrAddTransfer(getOutboxID(key)); {
+	t, isNew := o.findOrAddTransfer(getOutboxID(key))
+	switch t.isResumed = t.isResumed || isNew; {
 	case IsEntryKey(key) && isNew:
 		t.entryKey = key
 		t.loadEntry()
@@ -311,9 +326,12 @@ func (t *transfer) forwardEntry(value []byte) {
 
 func (t *transfer) deleteEntry() {
 	t.deleteKey(t.entryKey, func() {
-		if t.markerKey == "" {
+		switch o := t.outbox; {
+		case t.markerKey == "":
 			t.finish()
-		} else {
+		case t.isResumed && o.listingCount > 0:
+			o.unfencedTransfers = append(o.unfencedTransfers, t)
+		default:
 			t.deleteKey(t.markerKey, t.finish)
 		}
 	})

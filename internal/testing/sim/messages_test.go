@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
@@ -52,6 +54,51 @@ func TestTransferIsAppliedOnceWhicheverWriteItsSenderDiesAt(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Without the marker, the paused sender could deliver its entry again at voters that lack its fence.
+func TestAdopterKeepsAMarkerUntilItsRangeIsFenced(t *testing.T) {
+	runDirected(t, 5, func(s *scenario) {
+		e := &messageExchange{cluster: s.cluster, tokens: map[string]string{}, isStopped: true, transferCount: 1}
+		sender, adopter := e.openZone(s.startClient(), "sender"), e.openZone(s.startClient(), "adopter")
+		s.requireThat("the opens", func() bool { return sender.owner != nil && adopter.owner != nil && adopter.mailbox.Outbox.IsIdle() })
+		findEpoch := func(key string) uint64 { return adopter.client.session.GetRing().FindRange(ring.HashKey(key)).Epoch }
+		payer, payee := "z/{payer}", "z/{payer}"
+		for number := 0; findEpoch(payee) == findEpoch(payer); number++ {
+			payee = fmt.Sprintf("z/{payee-%d}", number)
+		}
+		e.players = []string{payee}
+		sender.acquirePlayer(payer)
+		s.requireThat("the subscription", func() bool { return len(sender.isAcquiring) == 0 })
+		hasForwarded := false
+		s.HoldMessages(func(from, _ string, message wire.Message) bool {
+			listing, isListing := message.(*wire.ListOwned)
+			prepare, isPrepare := message.(*wire.Prepare)
+			if isPrepare && from == sender.client.address && ring.GetTag(prepare.Key) == ring.GetTag(payee) {
+				hasForwarded = true
+				return true
+			}
+			if isListing && listing.RangeEpoch == findEpoch(payee) {
+				listing.RangeEpoch = math.MaxUint64
+			}
+			return false
+		})
+		var mail inbox.Mail
+		mail.Send(payee, []byte("t1"))
+		sender.commitMail(payer, &mail)
+		s.requireThat("the sender's first attempt", func() bool { return hasForwarded })
+		sender.client.stop(killProcess)
+		adopter.owner.Adopt(sender.owner.GetIdentity(), writer.Permissions{}, time.Second, func([]string, error) {
+			adopter.client.process.Defer(adopter.mailbox.Outbox.Resume)
+		})
+		require.True(s.t, s.RunUntil(time.Minute, func() bool { return s.countVoters(inbox.GetKey(payee, "o1"), 0) == 3 }), "the delivery")
+		s.advanceTime(time.Second)
+		require.Contains(s.t, e.findOutboxKey(func(record.Writer) bool { return true }), ring.GetTag(payee), "the marker")
+
+		s.Heal()
+		require.True(s.t, s.RunUntil(time.Minute, adopter.mailbox.Outbox.IsIdle), "the end of the transfer")
+		s.requireThat("the delete of the marker", func() bool { return e.findOutboxKey(func(record.Writer) bool { return true }) == "" })
+	})
 }
 
 func TestSubscriptionThatOutgrowsItsViewEndsWithAnError(t *testing.T) {
