@@ -218,13 +218,6 @@ func (c *connection) dispatchCommand(next resp.Request) error {
 		c.stream.FinishPending()
 	}
 	c.stream.WaitForKeys(c.keys, found.flags&flagAsync != 0)
-	if c.mayBeLateOriginal() {
-		var keys []string
-		for _, key := range found.listWrittenKeys(string(name), arguments) {
-			keys = append(keys, string(key))
-		}
-		c.probeClient(keys, getReplyPrefix(string(name), arguments))
-	}
 	if c.ctx.Err() != nil {
 		return nil
 	}

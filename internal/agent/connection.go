@@ -185,7 +185,6 @@ func (c *connection) executeRequest(next resp.Request) {
 		c.reply.WriteError(err)
 	}
 	c.stream.QueueReply()
-	c.stream.CompleteReplyPrefix()
 	c.stream.WaitForCapacity()
 }
 

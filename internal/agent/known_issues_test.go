@@ -52,3 +52,21 @@ func TestRepeatedWriteSavesNoEffectOfAnEarlierWritersTransaction(t *testing.T) {
 		require.Equal(t, "100", gold, "the payment is saved without its message")
 	})
 }
+
+func TestLateOriginalUndoesNoTransaction(t *testing.T) {
+	t.Parallel()
+	address := startAgent(t, newZoneConfig(t))
+	original, repeating := connectRaw(t, address), connectRaw(t, address)
+	original.requireReplyLine("PING", "+PONG")
+	// The network delays this command and the close of its connection. The client times out, and repeats it.
+	const save = "SET {payer} 100"
+	repeating.requireReplyLine(save, "+OK")
+	repeating.requireLastLine(formatTrade("{payer}", 90, repeating.getBarrier()), "+OK")
+	// The command arrives before the close.
+	original.runCommands(save)
+	original.closeAndWait()
+	gold := repeating.runCommands("RKV.ACQUIRE {payer}")[2]
+	knownissue.Expect(t, "the late original undoes the payment", func(t require.TestingT) {
+		require.Equal(t, "90", gold, "the late original undoes the payment")
+	})
+}

@@ -128,8 +128,6 @@ func (c *connection) runExec([][]byte) error {
 		if err := c.checkBarrier(&finished.writes); err != nil {
 			return c.countRefusal(err)
 		}
-	} else if c.mayBeLateOriginal() {
-		c.probeClient(finished.writes.keys, '*')
 	}
 	if readCount == 0 && writeCount > 0 {
 		// Pipelined transactions that only write run concurrently. A failure replaces the whole reply.

@@ -42,7 +42,6 @@ type writeGate struct {
 	woken chan struct{}
 	// tcpSocket is nil for a Unix socket.
 	tcpSocket *net.TCPConn
-	liveness  socket.Liveness
 	// scanner gets no input without --writer.
 	scanner *resp.WriteScanner
 
@@ -79,7 +78,6 @@ func (o *writeOrder) acceptConnection(listener *socket.Listener, id int64) (net.
 	if gate.tcpSocket, _ = accepted.(*net.TCPConn); gate.tcpSocket != nil {
 		// No client has given up within MinClientTimeout, which also covers the kernel's rounding of the age.
 		verifiedAt = max(verifiedAt-max(socket.GetConnectionAge(gate.tcpSocket)-order.MinClientTimeout, 0), 0)
-		gate.liveness = socket.Liveness{Socket: gate.tcpSocket, OpenAt: o.startedAt.Add(verifiedAt)}
 	}
 	gate.state = o.table.AddConnection(id, verifiedAt, o.hangups.TakeEvents(), gate.wake, gate.scanner.HasSubmittedAllWrites)
 	o.cancelAbandonedAcquisitions()
@@ -238,18 +236,7 @@ func (g *writeGate) checkAndSubmit(writer any, targets []order.Target, submit fu
 	return write, nil
 }
 
-// wasOpenAfter reports whether the client had evidently not closed the connection at uptime, or the agent would have seen that close.
-func (g *writeGate) wasOpenAfter(uptime time.Duration) bool {
-	if g.tcpSocket == nil {
-		return true
-	}
-	g.liveness.Update()
-	return g.liveness.OpenAt.Sub(g.order.startedAt) > uptime
-}
-
 func (g *writeGate) verifyOpen() {
-	// So a busy connection of a pool seldom lacks a proof.
-	g.liveness.Update()
 	if openAt, isOpen := g.input.VerifyOpen(g.tcpSocket); isOpen {
 		g.order.runLocked(func() { g.state.RecordVerification(openAt.Sub(g.order.startedAt)) })
 	} else {

@@ -28,7 +28,7 @@ All 17 are limits. Six proofs needed a further premise, the merge was refused, a
 | Convergence after a large backlog | Limit. The backlog has no bound, and a link has a rate. The test used to accept half of the link and now requires 90%: 40 MB over 10 Mbit/s take 33 s, of which the link needs 32 (simulated). With small values the CPU sets the rate, at [about 700,000 keys a second](../../docs/performance-paths.md#catch-up), so over 20 million missed keys would pass 30 s on any link (extrapolated) | `TestLargeBacklogConvergesAtTheRateOfTheLink` |
 | An update that its client repeats (0.6) | Limit. `DECR k`, a close and `DECR k` on a new connection are the bytes of one call with a retry, and of two calls of which the first timed out. The commands of Redis have no field for an ID. With go-redis at its defaults and a pause of 6 s, Valkey also takes two from the stock and returns nil for `GETDEL`. `RKV.CAS` and messages can be repeated | none: it is the absence of a behavior |
 | A `SET` after an `RKV.ACQUIRE` whose reply was sent and lost (0.6) | Limit, accepted by the agent's second tester, a model. `valkey-cli RKV.ACQUIRE k` and then `valkey-cli SET k v` must succeed. A client that has lost the reply and saves its old state sends the same bytes and closes at the same point, and `SET` has no field for a proof of the read. That client has an error, or repeats the acquisition by itself | none: it is the absence of a behavior |
-| A write that is outstanding on another connection during a trade (0.6) | Limit, accepted by a reviewer, a model, only for a program that has not waited for that write's reply. If it has, the late original of a repeated write [waits for a proof](../bugs/agent/copies-of-a-write.md) that its connection is open, and any other falls under the delayed write on a TCP connection above. The program sends `SET gold 100` on A, and without its reply trades on B. The network may deliver A's only copy after the trade is saved. The agent then sees the bytes, connections and order of a program that trades, reads `OK`, and sets 100 on purpose, which must succeed. So that program is wrong with no repetition, also on Valkey, and a repetition on a third connection is one more late copy. On the transaction's own connection the order is the program's, and a [barrier](../bugs/agent/repetition-needs-a-proof.md) makes it exact | `TestRandomResetsAndRepetitionsConserveGold` |
+| A write that is outstanding on another connection during a trade (0.6) | Limit, accepted by a reviewer, a model, only for a program that has not waited for that write's reply. If it has, the late original of a repeated write falls under the delayed write on a TCP connection above. The program sends `SET gold 100` on A, and without its reply trades on B. The network may deliver A's only copy after the trade is saved. The agent then sees the bytes, connections and order of a program that trades, reads `OK`, and sets 100 on purpose, which must succeed. So that program is wrong with no repetition, also on Valkey, and a repetition on a third connection is one more late copy. On the transaction's own connection the order is the program's, and a [barrier](../bugs/agent/repetition-needs-a-proof.md) makes it exact | `TestRandomResetsAndRepetitionsConserveGold` |
 | A repeated `SET` that holds the effect of a failed transaction (0.6) | No limit: a reviewer, a model, rejected the proof, which argued the cost of a barrier in each acquisition. It is [fixed](../bugs/agent/copies-of-a-write.md) under `--writer`, and a known issue for a writer without its predecessor's state directory | `TestRepeatedWriteSavesNoEffectOfAFailedTransaction`, `TestRepeatedWriteSavesNoEffectOfAnEarlierWritersTransaction` |
 | The payer's `SET` after a transaction with `RKV.SEND` that the agent has not read (0.6) | Limit. The agent sees the same `SET` whether or not an earlier transaction named that key, and the client has an error. A lost `RKV.ACK` is no limit: the agent knows of the delivery, and [refuses the writes of its tag](../bugs/agent/lost-acknowledgement-blocks-no-key.md) | `TestMessagesSurviveLostAndRepeatedCommands` |
 

@@ -1,10 +1,7 @@
-// Package duplicate refuses a write that may be a copy of an earlier one, where that copy would split a transaction with mail.
-// A copy has the key and the arguments of its original, and another connection. A barrier cannot exclude these two cases:
+// Package duplicate refuses a repeated write that may hold the effect of a failed transaction with mail, which no barrier excludes.
+// A repetition has the key and the arguments of its original, and another connection.
 //
-// A late original. A client times out on connection A, closes it, repeats SET gold 100 on B, and trades gold down to 90.
-// TCP then delivers the SET of A, before its close. That is refused unless A was evidently open after the SET of B.
-//
-// A repetition that follows an acquisition. A trade fails and blocks gold. On A, SET gold 90 is refused, and an acquisition ends the block.
+// A trade fails and blocks gold. On connection A, SET gold 90 is refused, and an acquisition ends the block.
 // The client loses both replies, and repeats the SET on B. That is refused until another write of gold follows the acquisition.
 // The program has built that write from the acquisition's reply, which follows that of the SET.
 package duplicate
@@ -12,22 +9,16 @@ package duplicate
 import (
 	"errors"
 	"sync"
-	"time"
 
 	"github.com/zeebo/xxh3"
 )
 
-// The errors of Connection.CheckWrites.
-var (
-	ErrLateOriginal = errors.New("another connection sent the same write before a transaction with RKV.ACK or RKV.SEND, and this may be a delayed copy")
-	ErrRepetition   = errors.New("the same write was sent before the acquisition that ended the key's block, and may hold the effect of a failed transaction")
-)
+// ErrRepetition is the error of Connection.CheckWrites.
+var ErrRepetition = errors.New("the same write was sent before the acquisition that ended the key's block, and may hold the effect of a failed transaction")
 
 // Write is one command's write of one key. A collision of its hashes can only refuse a write, or end that refusal early.
 type Write struct {
 	keyHash, digest uint64
-	// IsNew exempts it from ErrLateOriginal.
-	IsNew bool
 }
 
 // NewWrite returns the write of key by a command of kind, with the arguments that apply to key.
@@ -40,18 +31,10 @@ func NewWrite(key, kind string, arguments [][]byte) Write {
 	return Write{keyHash: keyHash, digest: digest}
 }
 
-// submission is the zero value if there has been none.
-type submission struct {
-	connectionID int64
-	uptime       time.Duration
-}
-
 // digestState belongs to all writes with one digest.
 type digestState struct {
 	// lastSequence belongs to the last that was received, and earlierSequence to the last before the keyState.acquiredSequence of that time.
 	lastSequence, earlierSequence uint64
-	// last is the newest submission, and lastOfOther the newest of another connection than that.
-	last, lastOfOther submission
 }
 
 type keyState struct {
@@ -60,8 +43,6 @@ type keyState struct {
 	// acquiredSequence and acquirerID belong to the last acquisition that has ended a block behind an unsaved write.
 	acquiredSequence uint64
 	acquirerID       int64
-	// mail is the last submission of a transaction with mail.
-	mail submission
 }
 
 // mayRepeat reports whether the write with sequence may have been refused for a block that an acquisition has ended since.
@@ -142,8 +123,8 @@ func (c *Connection) RecordReceipt(writes []Write) {
 	}
 }
 
-// CheckWrites precedes the submission of writes without mail. wasOpenAfter reports whether the client had evidently not closed c at an uptime.
-func (c *Connection) CheckWrites(writes []Write, wasOpenAfter func(time.Duration) bool) error {
+// CheckWrites precedes the submission of writes without mail.
+func (c *Connection) CheckWrites(writes []Write) error {
 	t := c.table
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -152,44 +133,20 @@ func (c *Connection) CheckWrites(writes []Write, wasOpenAfter func(time.Duration
 		if key.acquirerID != c.id && (key.mayRepeat(state.lastSequence) || key.mayRepeat(state.earlierSequence)) {
 			return ErrRepetition
 		}
-		// A write behind its own connection's transaction was sent after that. One that was submitted since the transaction has already replaced it.
-		if write.IsNew || key.mail.connectionID == c.id || state.last.uptime >= key.mail.uptime {
-			continue
-		}
-		repetition := state.last
-		if repetition.connectionID == c.id {
-			repetition = state.lastOfOther
-		}
-		if repetition != (submission{}) && !wasOpenAfter(repetition.uptime) {
-			return ErrLateOriginal
-		}
 	}
 	return nil
 }
 
 // RecordSubmission accompanies the submission of the writes of the last RecordReceipt. The caller calls recordSave, on any goroutine, if all are saved.
-func (c *Connection) RecordSubmission(writes []Write, hasMail bool, uptime time.Duration) (recordSave func()) {
-	t, sequence, submitted := c.table, c.sequence, submission{c.id, uptime}
+func (c *Connection) RecordSubmission(writes []Write) (recordSave func()) {
+	t, sequence := c.table, c.sequence
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, write := range writes {
-		state := t.digests.getValue(write.digest)
-		if state.last.connectionID != c.id {
-			state.lastOfOther = state.last
+		if key := t.keys.getValue(write.keyHash); key.settledSequence < key.acquiredSequence && key.acquiredSequence < sequence {
+			key.settledSequence = key.acquiredSequence
+			t.keys.setValue(write.keyHash, key)
 		}
-		state.last = submitted
-		t.digests.setValue(write.digest, state)
-		key := t.keys.getValue(write.keyHash)
-		if !hasMail && key.acquiredSequence <= key.settledSequence {
-			continue
-		}
-		if hasMail {
-			key.mail = submitted
-		}
-		if sequence > key.acquiredSequence {
-			key.settledSequence = max(key.settledSequence, key.acquiredSequence)
-		}
-		t.keys.setValue(write.keyHash, key)
 	}
 	return func() {
 		t.mutex.Lock()

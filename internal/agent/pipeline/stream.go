@@ -52,8 +52,6 @@ type Stream struct {
 	// drainTimer is nil until a send finds that the client has closed the connection, and then ends it.
 	drainTimer  *time.Timer
 	hasNewInput bool
-	// sentPrefix is zero, or the byte of SendReplyPrefix until the rest of that reply is sent.
-	sentPrefix byte
 }
 
 // New returns a stream without pending replies.
@@ -183,31 +181,9 @@ func (s *Stream) FlushIfFull() bool {
 	return s.config.Context.Err() == nil
 }
 
-// SendReplyPrefix sends the first byte of the current command's reply before that has run. It needs a stream without
-// a Tracker and without unsent replies. If the reply then starts with another byte, as an error does, the connection ends.
-func (s *Stream) SendReplyPrefix(prefix byte) {
-	s.sendBytes([]byte{prefix})
-	s.sentPrefix = prefix
-}
-
-// CompleteReplyPrefix follows each command. It keeps later ones from running while the connection may still end for SendReplyPrefix.
-func (s *Stream) CompleteReplyPrefix() {
-	if s.sentPrefix != 0 && !s.IsInsideReply {
-		s.FinishPending()
-		s.Flush()
-	}
-}
-
 func (s *Stream) sendBytes(bytes []byte) {
 	if len(bytes) == 0 || s.IsDraining() {
 		return
-	}
-	if s.sentPrefix != 0 {
-		if bytes[0] != s.sentPrefix || s.config.Context.Err() != nil {
-			s.config.Cancel()
-			return
-		}
-		bytes, s.sentPrefix = bytes[1:], 0
 	}
 	if bytes = s.directWriter.WritePrefix(bytes); len(bytes) == 0 {
 		return

@@ -35,14 +35,6 @@ func getTCPInfo(socket *net.TCPConn) (info unix.TCPInfo) {
 
 func getReceivedBytes(socket *net.TCPConn) uint64 { return getTCPInfo(socket).Bytes_received }
 
-// getOutputCounts returns the bytes of the output of socket that its client has acknowledged, and an upper bound of those that were written.
-func getOutputCounts(socket *net.TCPConn) (acknowledgedBytes, writtenBytes uint64, isKnown bool) {
-	// An acknowledgement between the two calls counts twice.
-	queuedBytes := getQueuedBytes(socket, unix.SIOCOUTQ)
-	acknowledgedBytes = getTCPInfo(socket).Bytes_acked
-	return acknowledgedBytes, acknowledgedBytes + uint64(queuedBytes), true
-}
-
 // GetConnectionAge returns the time since the first SYN-ACK of socket, which must have sent no data. It is the sum of
 // the wait in the listener's backlog, the handshake's round trip, which a lost ACK prolongs, and its retransmissions.
 func GetConnectionAge(socket *net.TCPConn) time.Duration {
@@ -74,15 +66,12 @@ func waitForHangup(socket *net.TCPConn) (hasHungUp bool) {
 	return hasHungUp || err != nil
 }
 
-// getUnreadBytes returns the length of the input of socket that the agent has not read.
-func getUnreadBytes(socket syscall.Conn) uint32 { return getQueuedBytes(socket, unix.SIOCINQ) }
-
-// getQueuedBytes returns the length of the queue of socket that request selects, or 1 if the kernel does not report it.
-func getQueuedBytes(socket syscall.Conn, request uint) uint32 {
+// getUnreadBytes returns the length of the input of socket that the agent has not read, or 1 if the kernel does not report it.
+func getUnreadBytes(socket syscall.Conn) uint32 {
 	byteCount := uint32(1)
 	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) {
-			if value, err := unix.IoctlGetUint32(int(descriptor), request); err == nil {
+			if value, err := unix.IoctlGetUint32(int(descriptor), unix.SIOCINQ); err == nil {
 				byteCount = value
 			}
 		})

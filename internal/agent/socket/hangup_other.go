@@ -12,8 +12,6 @@ func waitForHangup(*net.TCPConn) bool             { return false }
 func getReceivedBytes(*net.TCPConn) uint64        { return 0 }
 func GetConnectionAge(*net.TCPConn) time.Duration { return 0 }
 
-func getOutputCounts(*net.TCPConn) (_, _ uint64, isKnown bool) { return 0, 0, false }
-
 func getUnreadBytes(syscall.Conn) uint32 { return 0 }
 
 func setRetransmissionTimeout(syscall.Conn, time.Duration) error { return nil }

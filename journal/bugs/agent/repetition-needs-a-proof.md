@@ -67,7 +67,7 @@ These rules were tried on paper, and none was built. Each applies only to an acq
 None helps where a restart ends the block of a failed `RKV.SEND`. That needs a marker, which cannot be saved in the outage that fails the transaction.
 So it is a known issue, with `TestRepeatedWriteSavesNoEffectOfAFailedTransaction` for the acquisition. The last rule is the one to build.
 
-**Later.** [Another rule](copies-of-a-write.md) fixed this and the late original.
+**Later.** [Another rule](copies-of-a-write.md) fixed this under `--writer`. Two attempts at the late original failed.
 
 **Two tests were too weak,** by the same review. `TestConcurrentRepetitionsUndoNoTransaction` passed if every trade was refused, and now ends with exactly one for each player.
 `testClosedConnectionEndsNoSubscription` reaches a superseded commit again, beside the outdated barrier.
