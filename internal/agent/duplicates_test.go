@@ -2,6 +2,8 @@ package agent_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -120,4 +122,29 @@ func TestRestartSavesNoEffectOfAFailedTransaction(t *testing.T) {
 		}
 		running.stop()
 	}
+}
+
+func TestTransactionIsRefusedWhileTheStateDirectoryCannotStoreItsKeys(t *testing.T) {
+	t.Parallel()
+	config := newZoneConfig(t)
+	running := launchAgent(t, config)
+	source := connectRaw(t, running.address)
+	epochPaths, err := filepath.Glob(filepath.Join(config.StateDirectory, "*.json"))
+	require.NoError(t, err)
+	require.Len(t, epochPaths, 1)
+	// A directory at the file's path fails each write, also for root.
+	blockPath := strings.TrimSuffix(epochPaths[0], ".json") + ".blocks"
+	require.NoError(t, os.Mkdir(blockPath, 0o700))
+	for _, key := range []string{"{acquired}", "{blocked}"} {
+		source.requireReplyLine("SET "+key+" 100", "+OK")
+		source.requireLastLine(formatTrade(key, 90, source.getBarrier()), "-UNAVAILABLE --state-dir")
+		source.requireReplyLine("SET "+key+" 90", "-NOTOWNER")
+	}
+	require.Equal(t, "100", source.runCommands("RKV.ACQUIRE {acquired}")[2])
+	require.NoError(t, os.Remove(blockPath))
+	running.stop()
+	source = connectRaw(t, startAgent(t, config))
+	source.requireReplyLine("SET {blocked} 90", "-NOTOWNER")
+	require.Equal(t, "100", source.runCommands("RKV.ACQUIRE {blocked}")[2])
+	source.requireLastLine(formatTrade("{blocked}", 90, source.getBarrier()), "+OK")
 }

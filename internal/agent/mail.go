@@ -10,12 +10,16 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent/duplicate"
+	"github.com/helmsgate/ringkv/internal/agent/resp"
 	"github.com/helmsgate/ringkv/internal/agent/writers"
 	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/client/inbox"
 )
 
 // This file has the acknowledgements and the messages of a transaction.
+
+// healthyAppendTimeout bounds the wait for the state directory during which a connection sends nothing.
+const healthyAppendTimeout = 10 * time.Millisecond
 
 // formatToken returns the ID of message, @ and a number that no other message with its address and ID has.
 func formatToken(writer *ringkv.Writer, message ringkv.Message) string {
@@ -124,6 +128,22 @@ func (c *connection) storeBlocks(mail *mailKeys) (release func(commitDone <-chan
 		})
 	}
 	return c.server.sharedWriter.StoreBlocks(keys)
+}
+
+// waitForBlocks follows storeBlocks. A transaction whose keys a restart would not block must not be submitted.
+func (c *connection) waitForBlocks(mail *mailKeys) (err error) {
+	if !mail.hasSend {
+		return nil
+	}
+	shared, timeout := c.server.sharedWriter, c.server.config.WriteTimeout
+	// A healthy append ends sooner, and needs no flush of the earlier replies.
+	if shared.WaitForBlocks(c.ctx, min(timeout, healthyAppendTimeout)) == nil {
+		return nil
+	}
+	if c.stream.RunBlockingCall(func() { err = shared.WaitForBlocks(c.ctx, timeout) }); err != nil {
+		return resp.CodedError(fmt.Sprintf("UNAVAILABLE --state-dir cannot store the keys of a transaction with RKV.SEND: %v: nothing was written, so %s", err, barrierAdvice))
+	}
+	return nil
 }
 
 // refuseMail follows a transaction that has submitted no commit. A client can block only the keys that it may write.

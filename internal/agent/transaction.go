@@ -117,6 +117,7 @@ func (c *connection) runExec([][]byte) error {
 			c.recordWrite(key)
 		}
 	}
+	storeError := c.waitForBlocks(&finished.mail)
 	readCount, writeCount := len(finished.leadingReads)+len(finished.trailingReads), len(finished.writes.replies)
 	switch finished.state {
 	case transactionNone:
@@ -125,7 +126,7 @@ func (c *connection) runExec([][]byte) error {
 		return errTransactionAborted
 	}
 	if finished.mail.hasMail {
-		if err := c.checkBarrier(&finished.writes); err != nil {
+		if err := cmp.Or(c.checkBarrier(&finished.writes), storeError); err != nil {
 			return c.countRefusal(err)
 		}
 	}

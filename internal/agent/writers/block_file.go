@@ -2,12 +2,15 @@ package writers
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
 	"maps"
+	"math"
 	"os"
 	"slices"
 	"sync"
@@ -31,17 +34,34 @@ const (
 //
 // A client can drop a transaction with RKV.SEND when the agent stops, and repeat the SET behind it. So a key is appended before its
 // transaction is submitted, which needs no cluster. An append is not flushed: it outlasts the process, but not a crash of the machine.
+//
+// Only the goroutine of runAppends waits for the disk, and never with the mutex.
 type blockFile struct {
 	mutex  sync.Mutex
 	path   string
 	logger *slog.Logger
-	// writer is nil until setWriter and after closeFile, and file until the first change.
-	writer    *ringkv.Writer
-	file      *os.File
-	entries   map[string]*blockEntry
+	// writer is nil until setWriter and after closeFile.
+	writer  *ringkv.Writer
+	entries map[string]*blockEntry
+	// lineCount includes the lines of queued.
 	lineCount int
-	// hasFailed is set while the file may lack a line.
+	// running is nil unless runAppends runs, and queued unless an append waits for running.
+	running, queued *blockAppend
+	// hasFailed is set while the file may lack a line of a complete append. The next one then rewrites it.
 	hasFailed bool
+	// file is nil until the first append, and after a failure. It belongs to runAppends while that runs.
+	file *os.File
+}
+
+// blockAppend is one write of a blockFile. Its success implies that the file has every earlier change too.
+type blockAppend struct {
+	lines []byte
+	// isRewrite is set if lines replace the file.
+	isRewrite bool
+	startedAt time.Time
+	// err is valid once done is closed.
+	done chan struct{}
+	err  error
 }
 
 type blockEntry struct {
@@ -71,6 +91,7 @@ func (f *blockFile) loadKeys(path string, logger *slog.Logger) error {
 		return err
 	}
 	for line := range bytes.Lines(contents) {
+		f.lineCount++
 		var (
 			addedAt int64
 			key     string
@@ -112,7 +133,7 @@ func (f *blockFile) addKeys(keys []string) (release func(<-chan struct{})) {
 		}
 		entries[index].useCount++
 	}
-	f.appendLines(lines)
+	f.queueLines(lines)
 	return func(commitDone <-chan struct{}) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
@@ -125,10 +146,11 @@ func (f *blockFile) addKeys(keys []string) (release func(<-chan struct{})) {
 	}
 }
 
-// removeEndedBlocks removes the keys that have no incomplete transaction, and refuse no write.
+// removeEndedBlocks removes the keys that have no incomplete transaction, and refuse no write. It also retries a failed append.
 func (f *blockFile) removeEndedBlocks(refusesRepetitions func(key string) bool) {
 	useCounts := map[string]int{}
 	f.mutex.Lock()
+	f.queueLines(nil)
 	writer := f.writer
 	for key, entry := range f.entries {
 		if entry.removeCompleteCommits(); entry.useCount == entry.releaseCount && len(entry.commits) == 0 {
@@ -157,52 +179,118 @@ func (f *blockFile) removeEndedBlocks(refusesRepetitions func(key string) bool) 
 			lines = fmt.Appendf(lines, blockLineFormat, 0, key)
 		}
 	}
-	f.appendLines(lines)
+	f.queueLines(lines)
 }
 
-// appendLines needs the mutex, and follows the change of entries. It only logs a failure, since a refused transaction would need its line too.
-func (f *blockFile) appendLines(lines []byte) {
-	if len(lines) == 0 {
+func (f *blockFile) needsCompaction() bool { return f.lineCount > 2*len(f.entries)+minCompactedLines }
+
+// queueLines needs the mutex, and follows the change of entries. Without lines, it only retries a failed append.
+func (f *blockFile) queueLines(lines []byte) {
+	if len(lines) == 0 && (!f.hasFailed || f.queued != nil) {
 		return
 	}
-	var err error
-	if f.lineCount += bytes.Count(lines, []byte("\n")); f.file == nil || f.lineCount > 2*len(f.entries)+minCompactedLines {
-		err = f.rewriteFile()
-	} else if _, err = f.file.Write(lines); err != nil {
+	if f.queued == nil {
+		f.queued = &blockAppend{done: make(chan struct{})}
+	}
+	f.lineCount += bytes.Count(lines, []byte("\n"))
+	if f.queued.lines = append(f.queued.lines, lines...); f.needsCompaction() {
+		// That bounds the queue of a stalled disk.
+		f.queued.lines, f.queued.isRewrite = nil, true
+	}
+	if f.running == nil {
+		f.startQueuedAppend()
+		go f.runAppends(f.running)
+	}
+}
+
+// startQueuedAppend needs the mutex.
+func (f *blockFile) startQueuedAppend() {
+	next := f.queued
+	if f.running, f.queued = next, nil; next == nil {
+		return
+	}
+	if next.startedAt, next.isRewrite = time.Now(), next.isRewrite || f.hasFailed; next.isRewrite {
+		next.lines, f.lineCount = nil, len(f.entries)
+		for key, entry := range f.entries {
+			next.lines = fmt.Appendf(next.lines, blockLineFormat, entry.addedAt, key)
+		}
+	}
+}
+
+// runAppends completes current, which is blockFile.running, and each append that is queued meanwhile.
+func (f *blockFile) runAppends(current *blockAppend) {
+	for current != nil {
+		current.err = f.writeLines(current.lines, current.isRewrite)
+		f.mutex.Lock()
+		isFirstFailure := current.err != nil && !f.hasFailed
+		f.hasFailed = current.err != nil
+		f.startQueuedAppend()
+		next := f.running
+		f.mutex.Unlock()
+		if isFirstFailure {
+			f.logger.Warn("transactions with RKV.SEND are refused until --state-dir is writable", "path", f.path, "error", current.err)
+		}
+		close(current.done)
+		current = next
+	}
+}
+
+// writeLines appends lines, or if isRewrite is set replaces the file with them.
+func (f *blockFile) writeLines(lines []byte, isRewrite bool) (err error) {
+	if isRewrite {
+		if f.file != nil {
+			_ = f.file.Close() // Its contents are replaced.
+			f.file = nil
+		}
+		if err := vfs.ReplaceFile(f.path, lines); err != nil {
+			return err
+		}
+		lines = nil
+	}
+	if f.file == nil {
+		if f.file, err = vfs.OpenPrivateFile(f.path, false); err != nil {
+			return err
+		}
+		// The newline ends a line that a crash has cut off.
+		lines = append([]byte("\n"), lines...)
+		_, err = f.file.Seek(0, io.SeekEnd)
+	}
+	if err == nil {
+		_, err = f.file.Write(lines)
+	}
+	if err != nil {
 		err, f.file = errors.Join(err, f.file.Close()), nil
 	}
-	if err != nil && !f.hasFailed {
-		f.logger.Warn("a restart may end the blocks of failed transactions", "path", f.path, "error", err)
-	}
-	f.hasFailed = err != nil
+	return err
 }
 
-// rewriteFile needs the mutex. After a failure, file is nil.
-func (f *blockFile) rewriteFile() error {
-	if f.file != nil {
-		_ = f.file.Close() // Its contents are replaced.
+// waitForAppends implements Shared.WaitForBlocks.
+func (f *blockFile) waitForAppends(ctx context.Context, timeout time.Duration) error {
+	f.mutex.Lock()
+	f.queueLines(nil)
+	running, last := f.running, cmp.Or(f.queued, f.running)
+	f.mutex.Unlock()
+	if running == nil {
+		return nil
 	}
-	var lines []byte
-	for key, entry := range f.entries {
-		lines = fmt.Appendf(lines, blockLineFormat, entry.addedAt, key)
+	// So the transactions of a pipeline do not each wait for timeout.
+	timer := time.NewTimer(timeout - time.Since(running.startedAt))
+	defer timer.Stop()
+	select {
+	case <-last.done:
+		return last.err
+	case <-timer.C:
+		return fmt.Errorf("the write of %s has exceeded --write-timeout of %v", f.path, timeout)
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	f.file, f.lineCount = nil, len(f.entries)
-	if err := vfs.ReplaceFile(f.path, lines); err != nil {
-		return err
-	}
-	file, err := vfs.OpenPrivateFile(f.path, false)
-	if err != nil {
-		return err
-	}
-	if _, err := file.Seek(0, io.SeekEnd); err != nil {
-		return errors.Join(err, file.Close())
-	}
-	f.file = file
-	return nil
 }
 
-// closeFile flushes the file. The flush of the epoch file that follows covers their directory.
+// closeFile follows every other call, retries a failed append, and flushes the file. The flush of the epoch file that follows covers their directory.
 func (f *blockFile) closeFile() {
+	if err := f.waitForAppends(context.Background(), math.MaxInt64); err != nil {
+		f.logger.Warn("the next start may lack the blocks of failed transactions", "path", f.path, "error", err)
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.writer = nil; f.file == nil {

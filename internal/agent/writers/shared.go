@@ -133,6 +133,12 @@ func (s *Shared) StoreBlocks(keys []string) (release func(commitDone <-chan stru
 	return s.blocks.addKeys(keys)
 }
 
+// WaitForBlocks returns nil once the state directory has the keys of every earlier StoreBlocks, which does not wait for the disk.
+// It fails if their write fails, or once the disk's current write has taken timeout.
+func (s *Shared) WaitForBlocks(ctx context.Context, timeout time.Duration) error {
+	return s.blocks.waitForAppends(ctx, timeout)
+}
+
 // RemoveEndedBlocks undoes StoreBlocks for the keys that are writable. It is safe on any goroutine.
 func (s *Shared) RemoveEndedBlocks() { s.blocks.removeEndedBlocks(s.config.RefusesRepetitions) }
 

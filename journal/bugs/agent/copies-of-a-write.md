@@ -30,7 +30,11 @@ A new write that equals a possible repetition counts as one. After a crash, the 
 The failed transaction's own writes first counted too, so a pool could not save the acquired value after `EXISTS`.
 A release without a value first counted as a write, which `TestAcquiredAddressIsReleasedDespiteADelivery` caught.
 
-**Tests.** `TestRepeatedWriteSavesNoEffectOfAFailedTransaction` and `TestRestartSavesNoEffectOfAFailedTransaction` fail without the fix.
+The append first ran under the file's mutex, and a failure was only logged. A tester, a model, froze the disk, which hung every such transaction, and filled it, which lost a block even after space had returned.
+Now one goroutine writes, and retries each second and at the stop. A transaction waits for it, and is refused after a failure or `--write-timeout`. That breaks no program of 0.5, whose transactions with mail need a barrier anyway.
+An acquisition and a discarded transaction do not wait for their append, so that a program can still load and save its keys. A crash before that append can lose it.
+
+**Tests.** `TestTransactionIsRefusedWhileTheStateDirectoryCannotStoreItsKeys` and the tests of `blockFile` cover the disk's faults. `TestRepeatedWriteSavesNoEffectOfAFailedTransaction` and `TestRestartSavesNoEffectOfAFailedTransaction` fail without the fix.
 `TestAcquisitionAllowsEveryWriteThatIsNoRepetition` covers the writes that must pass.
 `TestRandomResetsAndRepetitionsConserveGold` required one confirmed trade in 50 rounds. The new refusals changed its draws, and one seed went from 3 to none, while 8 seeds together went from 85 to 83. It now runs until it has 5.
 
