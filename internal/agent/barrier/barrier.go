@@ -50,8 +50,8 @@ func Parse(text string) (_ Barrier, isValid bool) {
 type Table struct {
 	mutex        sync.Mutex
 	lastSequence uint64
-	// writes is indexed by connection and key, and acquisitions by writer and key.
-	writes, acquisitions sequenceMap
+	// writes is indexed by connection and key, acquisitions by writer and key, and acquirers by writer.
+	writes, acquisitions, acquirers sequenceMap
 }
 
 // sequenceMap has the last sequence of each recent hash. A collision can only refuse a transaction.
@@ -74,7 +74,8 @@ func (m *sequenceMap) getSequence(hash uint64) uint64 { return max(m.current[has
 
 // NewTable returns a table that remembers the last keyCount to 2*keyCount written keys, and as many acquired ones.
 func NewTable(keyCount int) *Table {
-	return &Table{writes: sequenceMap{generationSize: keyCount}, acquisitions: sequenceMap{generationSize: keyCount}}
+	empty := sequenceMap{generationSize: keyCount}
+	return &Table{writes: empty, acquisitions: empty, acquirers: empty}
 }
 
 func hashAcquisition(writerID, key string) uint64 {
@@ -87,6 +88,7 @@ func (t *Table) RecordAcquisition(writerID, key string) {
 	defer t.mutex.Unlock()
 	t.lastSequence++
 	t.acquisitions.setSequence(hashAcquisition(writerID, key), t.lastSequence)
+	t.acquirers.setSequence(xxh3.HashString(writerID), t.lastSequence)
 }
 
 // Connection is the state of one connection in a Table. One goroutine uses it.
@@ -153,7 +155,9 @@ func (c *Connection) CheckKeys(barrier Barrier, keys []string) error {
 		}
 	}
 	mayLackWrite := max(barrier.sequence+1, c.firstSequence) <= min(c.lastSequence, t.writes.droppedSequence)
-	if mayLackWrite || c.unknownSequence > barrier.sequence || t.acquisitions.droppedSequence > barrier.sequence {
+	lastAcquisition := max(t.acquirers.getSequence(xxh3.HashString(barrier.WriterID)), t.acquirers.droppedSequence)
+	mayLackAcquisition := min(lastAcquisition, t.acquisitions.droppedSequence) > barrier.sequence
+	if mayLackWrite || mayLackAcquisition || c.unknownSequence > barrier.sequence {
 		return ErrUnknownKeys
 	}
 	return nil

@@ -83,3 +83,22 @@ func TestWritesOfOtherConnectionsInvalidateNoBarrier(t *testing.T) {
 	}
 	require.NoError(t, trader.CheckKeys(barrier, []string{"gold"}))
 }
+
+func TestAcquisitionsOfAnotherWriterInvalidateNoBarrier(t *testing.T) {
+	const keyCount = 4
+	table, keys := NewTable(keyCount), []string{"{payer}"}
+	connection := table.NewConnection(1)
+	table.RecordAcquisition("trader", keys[0])
+	barrier := connection.NewBarrier("trader")
+	for index := range 4 * keyCount {
+		table.RecordAcquisition("loader", strconv.Itoa(index))
+	}
+	require.NoError(t, connection.CheckKeys(barrier, keys))
+
+	// The table drops this acquisition, and then its writer.
+	table.RecordAcquisition("trader", keys[0])
+	for index := range 8 * keyCount {
+		table.RecordAcquisition("loader"+strconv.Itoa(index/(4*keyCount)*index), strconv.Itoa(index))
+		require.Error(t, connection.CheckKeys(barrier, keys), "after %d acquisitions", index+1)
+	}
+}

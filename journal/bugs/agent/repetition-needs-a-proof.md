@@ -71,3 +71,6 @@ So it is a known issue, with `TestRepeatedWriteSavesNoEffectOfAFailedTransaction
 
 **Two tests were too weak,** by the same review. `TestConcurrentRepetitionsUndoNoTransaction` passed if every trade was refused, and now ends with exactly one for each player.
 `testClosedConnectionEndsNoSubscription` reaches a superseded commit again, beside the outdated barrier.
+
+**Another name's acquisitions invalidated a barrier,** as a reviewer, a model, found: with `--max-bytes 64MiB`, 17,000 of them got an idle zone's trade `CONFLICT`. The table compared each barrier with the dropped acquisitions of all writers.
+It now also keeps each writer's last acquisition, in a third bounded map. `TestAcquisitionsOfAnotherWriterInvalidateNoBarrier` covers that.
