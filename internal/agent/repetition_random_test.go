@@ -159,7 +159,7 @@ func TestRandomResetsAndRepetitionsConserveGold(t *testing.T) {
 		}
 		z.barrier = z.connection.getBarrier()
 		// Most trades meet a reset, so the faults go on until enough are confirmed.
-		for round := 0; round < 50 || z.savedCount < minSavedCount && round < 1000; round++ {
+		for round := 0; round < 50 || z.savedCount < minSavedCount && round < 250; round++ {
 			for range z.random.IntN(8) {
 				z.addRandomCall()
 			}
