@@ -68,7 +68,7 @@ groups:
           summary: "{{ $labels.instance }} lags by more than 1 s."
           description: "Check its network and the disks of its neighbors."
       - alert: RingkvViewLag
-        expr: ringkv_client_view_lag_seconds > 1
+        expr: ringkv_client_view_lag_seconds > 1 unless (ringkv_client_view_lag_seconds <= 60 and ringkv_client_reads_standby == 1)
         for: 1m
         labels: {severity: critical}
         annotations:

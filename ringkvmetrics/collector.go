@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/helmsgate/ringkv"
+	internalclient "github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/operations/metrics"
 	"github.com/helmsgate/ringkv/internal/runtime/latency"
 )
@@ -16,6 +17,8 @@ type snapshot struct {
 	ringkv.Stats
 	viewLag   time.Duration
 	viewBytes int64
+	// readsStandby is 1 or 0.
+	readsStandby float64
 }
 
 // NewCollector returns the ringkv_client_* metrics of client and of its views. To
@@ -23,6 +26,9 @@ type snapshot struct {
 func NewCollector(client *ringkv.Client, views ...*ringkv.View) prometheus.Collector {
 	c := metrics.NewCollector("ringkv_client_", func() (snapshot, error) {
 		current := snapshot{Stats: client.Stats()}
+		if internalclient.GetTarget(client).IsStandby() {
+			current.readsStandby = 1
+		}
 		for _, view := range views {
 			current.viewLag = max(current.viewLag, view.Lag())
 			current.viewBytes += view.GetBytes()
@@ -30,6 +36,7 @@ func NewCollector(client *ringkv.Client, views ...*ringkv.View) prometheus.Colle
 		return current, nil
 	})
 	c.AddGauge("view_lag_seconds", "Highest lag of any watched key.", func(s *snapshot) float64 { return s.viewLag.Seconds() })
+	c.AddGauge("reads_standby", "1 while the cluster is a standby, whose lag the views include.", func(s *snapshot) float64 { return s.readsStandby })
 	c.AddGauge("view_bytes", "Memory of the watched keys and values.", func(s *snapshot) float64 { return float64(s.viewBytes) })
 	c.AddGauge("ring_version", "Version of the client's ring.", func(s *snapshot) float64 { return float64(s.RingVersion) })
 	c.AddGauge("connected_nodes", "Nodes with an open connection.", func(s *snapshot) float64 { return float64(s.ConnectedNodes) })

@@ -151,3 +151,17 @@ tests:
       - expr: ALERTS
         eval_time: 15m
         exp_samples: [{labels: 'ALERTS{alertname="RingkvNodeNotReady", alertstate="firing", job="ringkv", instance="b", severity="warning"}', value: 1}]
+  - name: the clients of a standby may lag by a minute, until its promotion
+    interval: 1m
+    input_series:
+      - {series: 'ringkv_client_view_lag_seconds{job="games", instance="a"}', values: 3x10}
+      - {series: 'ringkv_client_reads_standby{job="games", instance="a"}', values: 1x4 0x5}
+      - {series: 'ringkv_client_view_lag_seconds{job="games", instance="b"}', values: 61x4 0x5}
+      - {series: 'ringkv_client_reads_standby{job="games", instance="b"}', values: 1x10}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RingkvViewLag"}
+        eval_time: 3m
+        exp_samples: [{labels: 'ALERTS{alertname="RingkvViewLag", alertstate="firing", job="games", instance="b", severity="critical"}', value: 1}]
+      - expr: ALERTS{alertname="RingkvViewLag"}
+        eval_time: 8m
+        exp_samples: [{labels: 'ALERTS{alertname="RingkvViewLag", alertstate="firing", job="games", instance="a", severity="critical"}', value: 1}]

@@ -42,7 +42,7 @@ const (
 )
 
 // kind is the first byte of a value under MessagePrefix. No UTF-8 text starts with one.
-// The varint of a receipt's lifetime in milliseconds follows, and then the body or the reply.
+// A varint follows, and then the body or the reply. In a message that is its receipt's lifetime in milliseconds, and in a receipt Message.generation.
 type kind byte
 
 const (
@@ -64,6 +64,7 @@ type Message struct {
 	kind          kind
 	deduplication time.Duration
 	// generation is that of the write that has created the message, which a recovery's copy keeps. It tells the message from a later one with its ID.
+	// A receipt has that of its message, or zero if release 0.5 has written it.
 	generation uint64
 }
 
@@ -89,7 +90,11 @@ func parseKey(key string) (address, id string, ok bool) {
 
 func (m *Message) encode() []byte {
 	encoded := append(make([]byte, 0, 1+binary.MaxVarintLen64+len(m.Body)), byte(m.kind))
-	return append(binary.AppendUvarint(encoded, uint64((m.deduplication+time.Millisecond-1)/time.Millisecond)), m.Body...)
+	number := uint64((m.deduplication + time.Millisecond - 1) / time.Millisecond)
+	if m.kind == kindReceipt {
+		number = m.generation
+	}
+	return append(binary.AppendUvarint(encoded, number), m.Body...)
 }
 
 // parseValue returns a Message without Address and ID, whose kind is zero unless value is a message or a receipt.
@@ -97,11 +102,14 @@ func parseValue(value []byte) Message {
 	if len(value) == 0 || kind(value[0]) < kindMessage || kind(value[0]) > kindReceipt {
 		return Message{}
 	}
-	milliseconds, length := binary.Uvarint(value[1:])
+	number, length := binary.Uvarint(value[1:])
 	if length <= 0 {
 		return Message{}
 	}
-	deduplication := time.Duration(min(max(milliseconds, 1), uint64(record.MaxTTL.Milliseconds()))) * time.Millisecond
+	if kind(value[0]) == kindReceipt {
+		return Message{Body: value[1+length:], kind: kindReceipt, generation: number}
+	}
+	deduplication := time.Duration(min(max(number, 1), uint64(record.MaxTTL.Milliseconds()))) * time.Millisecond
 	return Message{Body: value[1+length:], kind: kind(value[0]), deduplication: deduplication}
 }
 
@@ -168,7 +176,7 @@ func NewAck(message Message, reply []byte) (writer.Operation, error) {
 	if message.kind == kindTransfer {
 		return writer.NewOverwrite(key, nil, writer.Timer{}, check), nil
 	}
-	receipt := Message{kind: kindReceipt, Body: reply}
+	receipt := Message{kind: kindReceipt, Body: reply, generation: message.generation}
 	return writer.NewOverwrite(key, receipt.encode(), writer.Timer{TTL: message.deduplication}, check), nil
 }
 

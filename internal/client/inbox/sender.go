@@ -91,7 +91,7 @@ func (s *Sender) Send(message Outgoing, done func(record.Version, error)) (cance
 	}
 }
 
-var errNoReceipt = errors.New("the message or its receipt has expired, or was deleted")
+var errNoReceipt = errors.New("the message or its receipt has expired, or was deleted or replaced")
 
 // replyWait is a call whose message has had version.
 type replyWait struct {
@@ -154,10 +154,10 @@ func (s *Sender) removeWait(key string, removed *replyWait) {
 
 func (s *Sender) checkReply(item view.Item) {
 	for _, waiting := range s.calls[item.Key] {
-		switch stored := parseValue(item.Value); {
-		case item.Version.Compare(waiting.version) < 0:
-		case stored.isPending() && item.Version.GetOriginalGeneration() == waiting.version.GetOriginalGeneration():
-		case stored.kind == kindReceipt:
+		stored, generation := parseValue(item.Value), waiting.version.GetOriginalGeneration()
+		switch isSentRecord := item.Version.GetOriginalGeneration() == generation; {
+		case item.Version.Compare(waiting.version) < 0 || stored.isPending() && isSentRecord:
+		case stored.kind == kindReceipt && (isSentRecord || stored.generation == generation || stored.generation == 0):
 			waiting.finish(stored.Body, nil)
 		default:
 			waiting.finish(nil, errNoReceipt)

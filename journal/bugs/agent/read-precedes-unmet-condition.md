@@ -29,4 +29,4 @@ The tests are `TestRefusalWaitsForItsVersion` and `TestFirstLoadAfterARefusalAsk
 
 **The wait had cost availability,** as the same tester found. `INCR` of an expired counter got `UNAVAILABLE` while the view lagged (12 of 12), and so did `SET NX` under a prefix that was loading (11 of 20).
 The view now takes a tombstone from the refusal, as it does from a plain read, and a watermark ends the second wait. Both scripts pass (`TestRefusalForASavedTombstoneWaitsForNoStream`).
-A refusal for a value, or for the tombstone of a commit, still waits for a view that lags.
+A refusal for a value, or for the tombstone of a key with a tag, still waits for a view that lags. So does an update of another name's key, which then gets `UNAVAILABLE` in place of `NOTOWNER`.

@@ -9,7 +9,8 @@
 **Fix.** `Send` replaces a value whose deadline has passed, as the agent's updates [already did](../agent/update-finds-overdue-key.md). That costs nothing otherwise. On real processes all 20 are delivered.
 
 **A regression,** found by the tester of this fix, a model. With no tombstone between the two messages, a `Call` that still waited for the first got the reply to the second (12 of 12).
-It now fails as unknown when it sees a message of another generation. A view that skips the second message too still shows it that receipt, as it could before: only a receipt with the generation would exclude that, which is a new format.
+It now fails as unknown when it sees a message of another generation. The next tester, a model, made the view skip that message too, with a relay's restart (5 of 5). So a receipt now has its message's generation, in a varint that was always zero and that 0.5 ignores (`TestCallTakesOnlyTheReceiptOfItsMessage`).
+A receipt of 0.5 is still taken for any message. The cost: a `Call` ends as unknown if an `import` or an `Acquire` rewrites its pending message, and its repetition gets the reply.
 
 **Open.** A voter starts a TTL when it stores the record, so a pause of 0.5 s makes its deadline that late. If it is the origin of the second `Send`, the old message still counts, and another voter then deletes it: 12 of 43 were lost, and 8 of 50 `INCR`s of an unowned counter.
 Two rules were weighed, and neither was built. The least TTL of a quorum misses the third voter, which may be the one that expires the key. Waiting whenever under 2 s are left rests on a bound of the lateness, and delays every duplicate of a short message.
