@@ -8,7 +8,7 @@ A reader of 0.5 who wrote none of it, a model, listed 27 places where two pages 
 |---|---|
 | A fix of the product had removed it | The bound of four former owners; a repeated transaction that delivered twice; a delta that does not decode; withdrawn clients of relays; the memory of a TTL and of a delta; `ErrNoRestorePoint` |
 | The stronger sentence was false, and is corrected | Scans in C; an open that matches two errors; what settles a `Force`; `ErrFenced` from `Adopt`; how long `Send` deduplicates; reads of the agent past its memory; the age of an asynchronous write; versions of coalesced writes; the order of TCP writes on Windows; the rate of expiry; the error of `ringkv_close_writer`; `--disks-not-restored`; the export of a standby; the order of the archive's changes, and `IsDeleted`; `dev --listen`; exit status 1; the forms of `recover`; when two alerts fire; when a directory is converted; the lag through relays; reads on two full disks |
-| The manual now names it | `RingkvViewLag` fires for the views of a healthy standby. Their lag counts from the primary on purpose, and the rule cannot know the archive's interval |
+| [Fixed](../bugs/operations/view-lag-alert-fires-on-a-standby.md), after a reviewer had rejected a sentence in the manual | `RingkvViewLag` fires for the views of a healthy standby |
 
 ## Caveats
 

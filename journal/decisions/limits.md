@@ -26,7 +26,7 @@ All 17 are limits. Six proofs needed a further premise, the merge was refused, a
 | An evicted key in an outage | Limit. The value is neither in memory nor reachable, and a cache on disk is bounded too. The answer is an error, never nil. Keys that are dropped although there is room stay known issues | `TestEvictedKeyIsUnavailableWithoutTheCluster` |
 | A C reader that never ends its tick | Limit, with a further premise. Memory alone proves nothing: a frozen snapshot could serve that reader for ever. But its lag would pass 1 s in a healthy cluster, so valid items, bounded memory and fresh reads exclude each other. The error names the missing call, which ends it | `TestReaderThatNeverEndsItsTickIsRefusedUntilItDoes` |
 | Convergence after a large backlog | Limit. The backlog has no bound, and a link has a rate. The test used to accept half of the link and now requires 90%: 40 MB over 10 Mbit/s take 33 s, of which the link needs 32 (simulated). With small values the CPU sets the rate, at [about 700,000 keys a second](../../docs/performance-paths.md#catch-up), so over 20 million missed keys would pass 30 s on any link (extrapolated) | `TestLargeBacklogConvergesAtTheRateOfTheLink` |
-| An update that its client repeats (0.6) | Limit. `DECR k`, a close and `DECR k` on a new connection are the bytes of one call with a retry, and of two calls of which the first timed out. The commands of Redis have no field for an ID. With go-redis at its defaults and a pause of 6 s, Valkey also takes two from the stock and returns nil for `GETDEL`. `RKV.CAS` and messages can be repeated | none: it is the absence of a behavior |
+| An update that its client repeats (0.6) | Limit, accepted by a reviewer, a model. `DECR k`, a close and `DECR k` on a new connection are the bytes of one call with a retry, and of two calls of which the first timed out. The commands of Redis have no field for an ID. With go-redis at its defaults and a pause of 6 s, Valkey also takes two from the stock and returns nil for `GETDEL`. `RKV.CAS` and messages can be repeated | none: it is the absence of a behavior |
 | A `SET` after an `RKV.ACQUIRE` whose reply was sent and lost (0.6) | Limit, accepted by the agent's second tester, a model. `valkey-cli RKV.ACQUIRE k` and then `valkey-cli SET k v` must succeed. A client that has lost the reply and saves its old state sends the same bytes and closes at the same point, and `SET` has no field for a proof of the read. That client has an error, or repeats the acquisition by itself | none: it is the absence of a behavior |
 | A write that is outstanding on another connection during a trade (0.6) | Limit, accepted by a reviewer, a model, only for a program that has not waited for that write's reply. If it has, the late original of a repeated write falls under the delayed write on a TCP connection above. The program sends `SET gold 100` on A, and without its reply trades on B. The network may deliver A's only copy after the trade is saved. The agent then sees the bytes, connections and order of a program that trades, reads `OK`, and sets 100 on purpose, which must succeed. So that program is wrong with no repetition, also on Valkey, and a repetition on a third connection is one more late copy. On the transaction's own connection the order is the program's, and a [barrier](../bugs/agent/repetition-needs-a-proof.md) makes it exact | `TestRandomResetsAndRepetitionsConserveGold` |
 | A repeated `SET` that holds the effect of a failed transaction (0.6) | No limit: a reviewer, a model, rejected the proof, which argued the cost of a barrier in each acquisition. It is [fixed](../bugs/agent/copies-of-a-write.md) under `--writer`, and a known issue for a writer without its predecessor's state directory | `TestRepeatedWriteSavesNoEffectOfAFailedTransaction`, `TestRepeatedWriteSavesNoEffectOfAnEarlierWritersTransaction` |
@@ -86,7 +86,7 @@ The reviewer, a model, rejected this as a limit: voters could refuse a generatio
 
 ## A state from within an unmarked run
 
-Proposed in 0.6, and not yet reviewed. `restore`, `import` and `promote` cannot report a state from within a run of release 0.5.
+A reviewer, a model, accepted this for release 0.5 only. `restore`, `import` and `promote` cannot report a state from within a run of release 0.5.
 
 An import of 0.5 opens each owner's name as a tool, and makes ordinary puts and deletes. Take two histories of a cluster in which `zone` owns `a` and `b`.
 In the first, an import of 0.5 is to write both, and is killed after `a`. In the second, an import of 0.5 has a backup with only `a`, and succeeds.
@@ -100,7 +100,16 @@ The same argument covers a command of 0.6 that cannot save its marker, but that 
 | Its credential may not write under `ringkv-import/{unfinished}/`, or use the name `ringkv-import` | The credential is the operator's bound on what it writes. A marker among its own keys would be a key that the application never wrote |
 | A node has a full disk or index | A marker is a new key, and the command may be the only way to free the space |
 
-These two are choices and no proofs: the command could refuse instead, and would then break a program of 0.5, or the way out of a full cluster.
+These two are a known issue, since they are choices and no proofs: the command could refuse instead, and would then break a program of 0.5, or the way out of a full cluster.
+
+## Two bounds on memory
+
+A reviewer, a model, gave and accepted both proofs in 0.6.
+
+| caveat | proof |
+|---|---|
+| A barrier gets `CONFLICT` once the agent has forgotten too many keys | A transaction must be refused if one of its keys is among those that its connection has written, or its writer has acquired, since the barrier. That set has no bound. In bounded memory two different sets leave one state, so a key of only one is refused for both. This does not cover the acquisitions of other names |
+| `delete --prefix --forget-owners` lets former owners write again | Refusing the former owners of n keys takes space in proportion to n, and the flag asks to free that space. One record for the prefix would refuse names that never had the key |
 
 ## Limits whose fix would be a new feature
 
