@@ -120,6 +120,8 @@ func (*memoryDestination) CheckCluster(context.Context) error          { return 
 
 func (*memoryDestination) ListMarkers(context.Context) ([]Marker, error) { return nil, nil }
 
+func (*memoryDestination) ListChanges(context.Context, []Entry) ([]Change, error) { return nil, nil }
+
 func (*memoryDestination) FilterUnsavedEntries(context.Context, []Entry, time.Duration) ([]Entry, error) {
 	return nil, nil
 }

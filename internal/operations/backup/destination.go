@@ -64,6 +64,8 @@ type clusterDestination struct {
 	DestinationConfig
 	// releasingName is unique to this import, unless the credential covers only releasingWriterName itself.
 	releasingName string
+	// markerName writes the marker, and stays open to show that the run continues. It is releasingName if the credential covers no unique name.
+	markerName string
 	// A read is current if it has every write that was saved before minReadTime. readEntries waits for that.
 	minReadTime time.Time
 	// minGeneration is set by SkipVersions. A version below it may equal one of the source cluster, so its key is written even if it matches.
@@ -106,11 +108,12 @@ func NewClusterDestination(config DestinationConfig) Destination {
 func newClusterDestination(config DestinationConfig) *clusterDestination {
 	config.Identity.Role = cmp.Or(config.Identity.Role, security.RoleOperator)
 	releasingName := fmt.Sprintf("%s-%016x", releasingWriterName, rand.Uint64())
+	markerName := releasingName + "-marker"
 	if !config.Identity.CanUseWriter(releasingName) {
-		releasingName = releasingWriterName
+		releasingName, markerName = releasingWriterName, cmp.Or(config.ReleasingName, releasingWriterName)
 	}
 	created := &clusterDestination{
-		releasingName: cmp.Or(config.ReleasingName, releasingName), minReadTime: time.Now(), epochs: map[string]uint64{}, checkSlots: make(chan struct{}, admin.MaxConcurrentNameChecks),
+		releasingName: cmp.Or(config.ReleasingName, releasingName), markerName: markerName, minReadTime: time.Now(), epochs: map[string]uint64{}, checkSlots: make(chan struct{}, admin.MaxConcurrentNameChecks),
 		DestinationConfig: config, checkedNames: map[string]bool{}, retiredNames: map[string]bool{}, displacedOwners: map[string]string{},
 		unfencedNames: map[string]bool{}, outboxOwners: map[string]bool{}, slotGrowths: make([]growth, ring.SlotCount), writers: map[string]func() (*ringkv.Writer, error){},
 	}
@@ -259,19 +262,22 @@ func (d *clusterDestination) openWriter(ctx context.Context, name string) (*ring
 func (d *clusterDestination) closeWriters() error {
 	var errs []error
 	for name, getWriter := range d.writers {
+		if name == d.markerName && name != d.releasingName {
+			continue
+		}
+		delete(d.writers, name)
 		writer, err := getWriter()
 		if err == nil {
 			d.epochs[name], err = writer.Epoch(), writer.Close()
 		}
 		errs = append(errs, err)
 	}
-	clear(d.writers)
 	d.entryCount = 0
 	return errors.Join(errs...)
 }
 
 // isDelete reports whether e leaves its key with neither a value nor an owner.
-func (e *Entry) isDelete() bool { return e.IsAbsent && e.Owner == "" }
+func (e *Entry) isDelete() bool { return e.IsAbsent && e.Owner == "" && !e.keepsValue }
 
 func takeAndDelete(ctx context.Context, writer *ringkv.Writer, key string, options ...ringkv.AcquireOption) error {
 	return client.GetTarget(writer).TakeAndDelete(ctx, key, options...)
@@ -294,13 +300,32 @@ func writeOwnedEntry(ctx context.Context, writer *ringkv.Writer, entry Entry) (e
 	}
 	switch {
 	case entry.IsAbsent:
-		if _, err = writer.Delete(ctx, entry.Key); err == nil && entry.Owner != "" {
-			_, err = writer.Acquire(ctx, entry.Key)
-		}
+		err = writeAbsentEntry(ctx, writer, entry)
 	case entry.Owner == "":
 		_, err = PutReleased(ctx, writer, entry.Key, entry.Value, options...)
 	default:
 		_, err = writer.Put(ctx, entry.Key, entry.Value, options...)
+	}
+	return err
+}
+
+// writeAbsentEntry gives the key of entry to entry.Owner. With entry.keepsValue, a value that was saved after omitSurplusKeys stays.
+func writeAbsentEntry(ctx context.Context, writer *ringkv.Writer, entry Entry) (err error) {
+	if entry.keepsValue {
+		_, err = writer.Delete(ctx, entry.Key, ringkv.IfAbsent())
+	} else {
+		_, err = writer.Delete(ctx, entry.Key)
+	}
+	switch hasValue := errors.Is(err, ringkv.ErrExists); {
+	case hasValue && entry.Owner == "":
+		// The import may have acquired the key.
+		if _, err = writer.Release(ctx, entry.Key, nil); errors.Is(err, ringkv.ErrNotOwner) {
+			return nil
+		}
+	case hasValue:
+		return nil
+	case err == nil && entry.Owner != "":
+		_, err = writer.Acquire(ctx, entry.Key)
 	}
 	return err
 }

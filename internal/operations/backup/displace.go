@@ -14,6 +14,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/archive"
+	"github.com/helmsgate/ringkv/internal/client/writer/outcome"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -21,6 +22,9 @@ import (
 
 // ownerTimeout bounds a listing of the adoptions, and a read of the epochs of owners.
 const ownerTimeout = 30 * time.Second
+
+// maxDeleteAttempts bounds the reads and checks that precede the delete of another name's key.
+const maxDeleteAttempts = 5
 
 // reloadAdoptions makes the next call of d.getAdoptions ask the controller.
 func (d *clusterDestination) reloadAdoptions() {
@@ -69,31 +73,63 @@ func (d *clusterDestination) resolveOwners(ctx context.Context, items []ringkv.I
 }
 
 // displaceOwners writes entries, whose keys belonged to other names, unless a process holds one of those.
-// The second check sees each process that can have written a key, and precedes any change of a value but a delete.
+// A recovery's copy has a new version, which refuses a delete. That is repeated with its checks, if the owner and the value are unchanged.
 func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry) error {
-	d.reloadAdoptions()
-	adoptions, err := d.getAdoptions(ctx)
-	if err != nil {
-		return err
+	var refusedStates map[string]displacedState
+	for attemptCount := 1; ; attemptCount++ {
+		d.reloadAdoptions()
+		adoptions, err := d.getAdoptions(ctx)
+		if err != nil {
+			return err
+		}
+		owners, states, err := d.findDisplacedOwners(ctx, entries)
+		if err == nil {
+			err = d.checkDisplacedOwners(ctx, owners)
+		}
+		if err != nil {
+			return err
+		}
+		for key, refused := range refusedStates {
+			if current, isOwned := states[key]; isOwned && (current.owner != refused.owner || current.digest != refused.digest) {
+				return fmt.Errorf("key %q was changed meanwhile: stop the process that writes it", key)
+			}
+		}
+		if refusedStates, err = d.writeCheckedEntries(ctx, entries, adoptions, owners, states); err != nil || len(refusedStates) == 0 {
+			return err
+		}
+		entries = slices.DeleteFunc(entries, func(entry Entry) bool { return refusedStates[entry.Key].owner == "" })
+		if attemptCount == maxDeleteAttempts {
+			return fmt.Errorf("key %q got a new version before each of %d attempts to delete it: %w", entries[0].Key, attemptCount, ringkv.ErrNotOwner)
+		}
+		d.minReadTime = time.Now()
 	}
-	owners, states, err := d.findDisplacedOwners(ctx, entries)
-	if err == nil {
-		err = d.checkDisplacedOwners(ctx, owners)
-	}
-	if err != nil {
-		return err
-	}
+}
+
+// writeCheckedEntries follows the first check of owners. It returns the states of the keys that have refused their deletes.
+// The second check sees each process that can have written a key, and precedes any change of a value but a delete.
+func (d *clusterDestination) writeCheckedEntries(
+	ctx context.Context, entries []Entry, adoptions map[string]record.Adoptions, owners map[string]bool, states map[string]displacedState,
+) (refusedStates map[string]displacedState, err error) {
 	var (
 		mutex    sync.Mutex
 		acquired []Entry
 	)
+	refusedStates = map[string]displacedState{}
 	err = d.visitEntries(ctx, entries, func(ctx context.Context, writer *ringkv.Writer, entry Entry) error {
 		read, isDisplacing := states[entry.Key]
 		if !isDisplacing {
 			return d.acquireAndWrite(ctx, writer, entry)
 		}
 		if entry.isDelete() {
-			return takeAndDelete(ctx, writer, entry.Key, admin.ForceOnlyFrom(read.canDelete))
+			err := takeAndDelete(ctx, writer, entry.Key, admin.ForceOnlyFrom(read.canDelete))
+			// The error is ErrReplaced if the copy has followed a write of the delete.
+			if isRefused := errors.Is(err, ringkv.ErrNotOwner) || errors.Is(err, outcome.ErrReplaced); !isRefused || errors.Is(err, ringkv.ErrDenied) {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			refusedStates[entry.Key] = read
+			return nil
 		}
 		item, err := d.acquireBeforeWrite(ctx, writer, entry.Key, admin.ForceOnlyFrom(func(owner record.Writer, _ record.Version) bool {
 			return adoptions[owner.Name].ResolveOwner(owner) == read.owner
@@ -129,7 +165,7 @@ func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry
 		}
 		return nil
 	})
-	return errors.Join(err, finishError)
+	return refusedStates, errors.Join(err, finishError)
 }
 
 // checkDisplacedOwners returns an error if another process holds one of owners. The nodes also list the names that

@@ -32,6 +32,14 @@ func (d *clusterDestination) FenceWriters(ctx context.Context) error {
 		if err := d.closeWriters(); err != nil {
 			return err
 		}
+		// A process that was only cut off may have returned since CheckCluster, with the checked epoch.
+		unguardedNames := map[string]bool{}
+		for index := 0; !d.IsForced && index < len(chunk); index++ {
+			unguardedNames[chunk[index]] = true
+		}
+		if err := d.checkLiveWriters(ctx, unguardedNames); err != nil {
+			return err
+		}
 		var group errgroup.Group
 		group.SetLimit(maxConcurrentWrites)
 		for _, name := range chunk {

@@ -77,6 +77,8 @@ type Entry struct {
 	TTL time.Duration
 	// Lineage has the names that have lost the key, and the one that has released it.
 	Lineage record.Lineage
+	// keepsValue marks an absent entry of an import that deletes no surplus key. Its write leaves any value of the key.
+	keepsValue bool
 	// isTombstone marks a deleted key of a cut, which is there only for its Lineage. An import neither counts nor deletes it.
 	isTombstone bool
 	// ownerEpoch is set only within a page, whose Owner is the record's. The adoptions of the last round resolve the two.

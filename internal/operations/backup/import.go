@@ -135,8 +135,11 @@ func (s pageSource) visitSelectedEntries(
 			return !strings.HasPrefix(entry.Key, config.Prefix) || entry.Key == archive.LastCutKey || !s.isPartial && isMarkerKey(entry.Key)
 		})
 		entries, tombstones := splitTombstones(entries)
-		for index := 0; config.IsReleased && index < len(entries); index++ {
-			entries[index].removeOwner()
+		for index := range entries {
+			entry := &entries[index]
+			if entry.keepsValue = entry.IsAbsent && config.Surplus != DeleteSurplus; config.IsReleased {
+				entry.removeOwner()
+			}
 		}
 		return runWithTimeout(ctx, config.PageTimeout, func(ctx context.Context) error {
 			if len(tombstones) > 0 && visitTombstones != nil {
@@ -244,11 +247,14 @@ func checkPages(ctx context.Context, config ImportConfig, source pageSource, sur
 		keyCount += uint64(len(entries))
 		surplus.addBackupEntries(entries)
 		config.Destination.RecordOwners(entries)
-		unsaved, err := source.filterUnsavedEntries(ctx, config.Destination, entries, offset)
+		entries, err := omitSurplusKeys(ctx, config.Destination, entries)
+		if err == nil {
+			entries, err = source.filterUnsavedEntries(ctx, config.Destination, entries, offset)
+		}
 		if err != nil {
 			return err
 		}
-		return config.checkEntries(ctx, unsaved)
+		return config.checkEntries(ctx, entries)
 	})
 	if err == nil && config.Surplus == RefuseSurplusOfRollback && config.Destination.ReplacesValues() {
 		// A pass of its own spares an import into an empty cluster the memory.
@@ -280,6 +286,10 @@ func checkPages(ctx context.Context, config ImportConfig, source pageSource, sur
 func writePages(ctx context.Context, config ImportConfig, source pageSource) (unchangedCount uint64, err error) {
 	err = source.visitSelectedEntries(ctx, config, Destination.WriteTombstones, func(ctx context.Context, entries []Entry, offset int64) error {
 		defer config.OnProgress(source.size+offset, 2*source.size)
+		entries, err := omitSurplusKeys(ctx, config.Destination, entries)
+		if err != nil {
+			return err
+		}
 		unsaved, err := source.filterUnsavedEntries(ctx, config.Destination, entries, offset)
 		if unchangedCount += uint64(len(entries) - len(unsaved)); err != nil || len(unsaved) == 0 {
 			return err

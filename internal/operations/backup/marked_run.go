@@ -70,7 +70,7 @@ func (r markedRun) deleteMarkers(ctx context.Context, earlier []Marker) error {
 		isComplete := marker.key == r.key
 		var err error
 		if !isComplete && r.completes(marker, r.isExact) {
-			isComplete, err = r.destination.HasRunStopped(ctx, marker)
+			isComplete, err = r.isLastAttemptStopped(ctx, marker)
 		}
 		if err == nil && isComplete {
 			err = runWithTimeout(ctx, r.timeout, func(ctx context.Context) error { return r.destination.DeleteMarker(ctx, marker.key) })
@@ -85,8 +85,17 @@ func (r markedRun) deleteMarkers(ctx context.Context, earlier []Marker) error {
 	return nil
 }
 
+// isLastAttemptStopped reports whether the process that has saved marker has stopped, and no later attempt has replaced marker.
+func (r markedRun) isLastAttemptStopped(ctx context.Context, marker Marker) (bool, error) {
+	if hasStopped, err := r.destination.HasRunStopped(ctx, marker); err != nil || !hasStopped {
+		return false, err
+	}
+	current, err := r.listMarkers(ctx)
+	return !slices.ContainsFunc(current, func(other Marker) bool { return other.key == marker.key && other != marker }), err
+}
+
 func (d *clusterDestination) canWriteMarkers() bool {
-	return d.canUseReleasingName() && d.Identity.CanWriteKey(MarkerPrefix)
+	return d.Identity.CanUseWriter(d.markerName) && !d.retiredNames[d.markerName] && d.Identity.CanWriteKey(MarkerPrefix)
 }
 
 // ListMarkers implements Destination.
@@ -101,11 +110,11 @@ func (d *clusterDestination) ListMarkers(ctx context.Context) ([]Marker, error) 
 func (d *clusterDestination) WriteMarker(ctx context.Context, marker Marker) error {
 	switch {
 	case !d.canWriteMarkers():
-		return fmt.Errorf("%w: credential %q may not write keys under %q as writer %q", errCannotMark, d.Identity.Name, MarkerPrefix, d.releasingName)
+		return fmt.Errorf("%w: credential %q may not write keys under %q as writer %q", errCannotMark, d.Identity.Name, MarkerPrefix, d.markerName)
 	case d.hasFullDisk || d.hasFullIndex:
 		return fmt.Errorf("%w: a node has a full disk or index", errCannotMark)
 	}
-	writer, err := d.addWriter(ctx, d.releasingName)()
+	writer, err := d.addWriter(ctx, d.markerName)()
 	if err != nil {
 		return err
 	}
@@ -114,7 +123,7 @@ func (d *clusterDestination) WriteMarker(ctx context.Context, marker Marker) err
 	if err != nil {
 		return fmt.Errorf("acquire key %q: %w", marker.key, err)
 	}
-	if marker.writerName = d.releasingName; existing.Found {
+	if marker.writerName = d.markerName; existing.Found {
 		marker.startTime = decodeMarker(marker.key, existing.Value).startTime
 	}
 	_, err = PutReleased(ctx, writer, marker.key, marker.encode())
@@ -145,7 +154,7 @@ func (d *clusterDestination) DeleteMarker(ctx context.Context, key string) error
 	if err != nil || !items[0].Found && items[0].Owner == "" {
 		return err
 	}
-	writer, err := d.addWriter(ctx, d.releasingName)()
+	writer, err := d.addWriter(ctx, d.markerName)()
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ type Marker struct {
 	// prefix starts every key that the run changes, and source identifies what it copies.
 	prefix, source string
 	deletesSurplus bool
-	// writerName is a name that the latest attempt has opened.
+	// writerName is a name that the latest attempt keeps open.
 	writerName string
 }
 

@@ -15,6 +15,7 @@ import (
 const maxNamedKeys = 10
 
 // SurplusPolicy says what an import does with surplus keys: those that the destination has under its prefix, and the backup lacks.
+// A backup also lacks the value of a key for which it has only an owner.
 type SurplusPolicy int
 
 const (
@@ -53,8 +54,23 @@ func (f *surplusFinder) addBackupEntries(entries []Entry) {
 		return
 	}
 	for _, entry := range entries {
-		f.keyHashes = append(f.keyHashes, xxh3.HashString(entry.Key))
+		if !entry.keepsValue {
+			f.keyHashes = append(f.keyHashes, xxh3.HashString(entry.Key))
+		}
 	}
+}
+
+// omitSurplusKeys returns entries without those with keepsValue whose keys have values in destination, so that these keep their owners too.
+func omitSurplusKeys(ctx context.Context, destination Destination, entries []Entry) ([]Entry, error) {
+	if !slices.ContainsFunc(entries, func(entry Entry) bool { return entry.keepsValue }) {
+		return entries, nil
+	}
+	changes, err := destination.ListChanges(ctx, slices.DeleteFunc(slices.Clone(entries), func(entry Entry) bool { return !entry.keepsValue }))
+	hasValue := map[string]bool{}
+	for _, change := range changes {
+		hasValue[change.Key] = change.Kind == ChangeDelete
+	}
+	return slices.DeleteFunc(slices.Clone(entries), func(entry Entry) bool { return hasValue[entry.Key] }), err
 }
 
 // visitSurplus passes the surplus keys to visit in key order, as pages of entries that delete them.

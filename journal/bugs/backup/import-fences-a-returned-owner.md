@@ -6,8 +6,9 @@
 
 **Cause.** The import opens a name at the epoch that it has checked, which detects a new process. One that was only cut off returns with the same epoch.
 
-**Fix.** A name that was open at the check is checked again before the page that first opens it. Fencing all names right after the check was rejected: it ends the zone that this rule keeps.
+**Fix.** A name that was open at the check is checked again before the page that first opens it, or before the fences of an exact run, which take 4,096 names at a time. Fencing all names right after the check was rejected: it ends the zone that this rule keeps.
 
-**Cost.** One more check for each page that opens such a name. The import then fails after some of its writes. An owner that returns between that check and the open, within one page, is still fenced.
+**Cost.** One more check for each page that opens such a name. The import then fails after some of its writes. An owner that returns between that check and the open, within one page, is still fenced: the controller opens a name, and only the nodes know its connections.
+An open right after the check would shorten that time, and not end it.
 
-**Test.** `TestImportRefusesAWriterThatHasReturnedSinceItsCheck`.
+**Test.** `TestImportRefusesAWriterThatHasReturnedSinceItsCheck`. `TestImportFencesNoOwnerThatReturnsWithinAPage` shows what is open.

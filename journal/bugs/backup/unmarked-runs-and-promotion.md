@@ -19,6 +19,9 @@ The first attempt took the values from the listing of saved keys, which has none
 **Cost.** A listing and three writes for each run, also for one player's restore, and a listing for `promote` and for `status`. A failover beside an unfinished run takes a second command.
 After an abandoned run of any prefix, a restore of all keys needs the flag until the marker is deleted. What stays unmarked is in [the limits](../../decisions/limits.md#a-state-from-within-an-unmarked-run).
 
-A run with over 4,096 names or 4 million keys closes its writers from time to time. An exact run that starts and succeeds in such a gap takes it for stopped.
+The marker first named the writer of the run's released keys. A run with over 4,096 names or 4 million keys closes that from time to time, and then counted as stopped.
+After `delete --prefix --writer NAME`, the tester of the fix, a model, restarted that zone, and the run counted as running for ever. The marker now has a name of its own, which stays open, at the cost of one more open.
+A credential that covers no unique name under `ringkv-import` still shares the name.
+An exact run also deleted the marker of a run that had restarted since its listing, as that tester read. It now lists the markers again just before each delete, which leaves a few round trips for such a restart.
 
-**Test.** `TestEachRunKeepsItsMarkerUntilItIsCompleted` and `TestPromotionWithinAnUnfinishedRestoreIsReported`.
+**Test.** `TestEachRunKeepsItsMarkerUntilItIsCompleted`, `TestStateOfARunIsIndependentOfTheWritersOfItsKeys` and `TestPromotionWithinAnUnfinishedRestoreIsReported`.

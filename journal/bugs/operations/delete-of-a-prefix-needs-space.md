@@ -15,7 +15,7 @@ Each tombstone listed the former owner, and so had a lineage and a timer, 88 byt
 
 **Rejected.** Omitting the former owner by default would let a game server that outlives its agent create a deleted key again. Deleting under each owner's name would fence a process that is only cut off, with all of its other keys.
 
-**Cost.** A delete of many keys of another name is refused on a nearly full index without one of the two flags. A key that a recovery copies between the read and the delete has a new version, so the command fails and must be repeated.
+**Cost.** A delete of many keys of another name is refused on a nearly full index without one of the two flags. A key that a recovery copies between the read and the delete has a new version, so its [checks are repeated](../backup/copy-refuses-a-delete.md).
 A key that a returning owner has not written yet can still be deleted, as if the owner had returned after the command.
 
 **Left.** `delete --take-ownership KEY` still acquires, so a full disk needs `--prefix`.

@@ -1,0 +1,14 @@
+# `import --merge` deleted the value of a key that was absent in the backup
+
+**Found by** the tester of the markers, a model. Release 0.5 has it too.
+
+**How it showed.** A zone acquired an absent key before the export, and saved a value after it. An import with `--merge`, or with no flag, deleted that value and exited with 0.
+
+**Cause.** The backup has an entry with only an owner for such a key. The surplus policy took that for a key of the backup, and the entry's write deleted before it acquired.
+
+**Fix.** A value of such a key is surplus, like that of any key without an entry: only `--exact` and `restore` delete it. The other imports omit the entry, or refuse and name the key.
+A key that still has no value gets its owner back. That write has `IfAbsent`, so a value that is saved after the import's read stays too.
+
+**Cost.** Two more reads of each such key. The printed number of keys includes the omitted entries.
+
+**Test.** `TestValueOfAKeyThatWasAbsentInTheBackupIsSurplus`.
