@@ -150,7 +150,7 @@ func formatRangeRow(current wire.RangeStatus) string {
 			switch {
 			case progress.Address != address:
 			case progress.RemainingBytes > 0:
-				learners[index] += fmt.Sprintf(" (%s left)", formatBytes(progress.RemainingBytes))
+				learners[index] += fmt.Sprintf(" (at least %s left)", formatBytes(progress.RemainingBytes))
 			default:
 				// RemainingBytes omits the overwrites that the learner lacks.
 				learners[index] += " (catching up)"

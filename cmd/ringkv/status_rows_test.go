@@ -19,5 +19,5 @@ func TestStatusShowsNoZeroForALearnerThatIsBehind(t *testing.T) {
 	current := wire.RangeStatus{Learners: []string{"a:1"}, Copies: []wire.CopyStatus{{Address: "a:1"}}}
 	require.Contains(t, formatRangeRow(current), "a:1 (catching up)")
 	current.Copies[0].RemainingBytes = 1
-	require.Contains(t, formatRangeRow(current), "a:1 (1 B left)")
+	require.Contains(t, formatRangeRow(current), "a:1 (at least 1 B left)")
 }

@@ -11,3 +11,5 @@
 **Cost.** None. `--json` still has zeros there, which the manual explains.
 
 **Tests.** `TestStatusShowsNoZeroForALearnerThatIsBehind`, `TestPageShowsNoZeroForALearnerThatIsBehind`.
+
+**A remainder,** found by the tester of this fix, a model: with values of uneven size the difference is a few bytes, and `status` said "46 B left". It is a lower bound, so the command and the page now say "at least". The percentage on the page can still stay at 99.
