@@ -63,3 +63,13 @@ The same runs, of 0.5 and `b1a89e16`. The host stole 0.5 to 11%, and more from 0
 | 15,300 writes/s: p99, ms | 4.9, 4.3, 3.8 | 4.2, 3.8, 5.0 |
 | – the worst second of a node's kill | 10, 11, 13 | 20, 14, 9 |
 | – server µs for a write | 309, 303, 306 | 314, 307, 307 |
+
+## Near the end of the fixes
+
+The run of 15,300 writes/s with its kill, of 0.5 and `bacfc701`. No run had a violation. The last run of `bacfc701` waited 14 s for its virtual CPUs, and the others at most 1.3 s.
+
+| | 0.5 | after |
+|---|---|---|
+| p99, ms | 4.0, 3.4, 3.8 | 3.6, 3.9, 9.4 |
+| The worst second of a node's kill, ms | 13, 10, 18 | 14, 13, 16 |
+| Server µs for a write | 309, 306, 310 | 311, 309, 307 |

@@ -62,8 +62,8 @@ func TestEachDataDirectoryHoldsEveryKey(t *testing.T) {
 
 			actual := map[string]expectedKey{}
 			for _, saved := range readSavedRecords(t, dataDirectory) {
-				// The archive's worker and a delivered payment have left tombstones.
-				if _, isExpected := expected.Keys[saved.Key]; !isExpected && saved.Deleted &&
+				// The archive's worker and a delivered payment have left tombstones, and a worker of 0.6 its last cut.
+				if _, isExpected := expected.Keys[saved.Key]; saved.Key == archive.LastCutKey || !isExpected && saved.Deleted &&
 					(strings.HasPrefix(saved.Key, archive.ReservedPrefix) || strings.HasPrefix(saved.Key, record.OutboxPrefix)) {
 					continue
 				}
@@ -134,7 +134,7 @@ func checkKeys(t *testing.T, client *ringkv.Client, expected map[string]expected
 	}
 	for item, err := range client.Scan(ctx, "") {
 		require.NoError(t, err)
-		if item.Found {
+		if item.Found && item.Key != archive.LastCutKey {
 			liveKeys = append(liveKeys, item.Key)
 		}
 	}
