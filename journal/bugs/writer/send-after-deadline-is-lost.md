@@ -13,7 +13,7 @@ It now fails as unknown when it sees a message of another generation. The next t
 A receipt of 0.5 is still taken for any message. The cost: a `Call` ends as unknown if an `import` or an `Acquire` rewrites its pending message, and its repetition gets the reply.
 
 **Open.** A voter starts a TTL when it stores the record, so a pause of 0.5 s makes its deadline that late. If it is the origin of the second `Send`, the old message still counts, and another voter then deletes it: 12 of 43 were lost, and 8 of 50 `INCR`s of an unowned counter.
-Two rules were weighed, and neither was built. The least TTL of a quorum misses the third voter, which may be the one that expires the key. Waiting whenever under 2 s are left rests on a bound of the lateness, and delays every duplicate of a short message.
+Two rules were weighed, and neither was built. The least TTL of a quorum would be exact for a sender that has waited out the TTL since its acknowledgement, and is the fix to try. It needs a second voter's deadline in each refusal, which is a change of the protocol. Waiting whenever under 2 s are left rests on a bound of the lateness, and delays every duplicate of a short message.
 
 **Left.** `Create` still gets `ErrExists` in that time. It returns the item, which a read can also show, and loses nothing.
 
