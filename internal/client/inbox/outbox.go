@@ -36,7 +36,7 @@ type Outbox struct {
 	listingStartTime time.Duration
 	// unfencedTransfers wait with step 3 until listingCount is zero.
 	unfencedTransfers []*transfer
-	// progressTime is when a transfer or a listing last ended.
+	// progressTime is when a listing last ended, or a transfer ended or became unfenced.
 	progressTime time.Duration
 	idleWaiters  []func()
 }
@@ -92,8 +92,8 @@ func (o *Outbox) Drain(stallTimeout time.Duration, done func(error)) (cancel fun
 			finish(nil)
 		case remaining > 0:
 			loop.After(remaining, checkProgress)
-		case len(o.transfers) > 0:
-			finish(fmt.Errorf("%w: none of the %d messages in the outbox was delivered within %v", session.ErrUnavailable, len(o.transfers), stallTimeout))
+		case len(o.transfers) > len(o.unfencedTransfers):
+			finish(fmt.Errorf("%w: none of the %d messages in the outbox was delivered within %v", session.ErrUnavailable, len(o.transfers)-len(o.unfencedTransfers), stallTimeout))
 		default:
 			finish(fmt.Errorf("%w: the outbox was not listed within %v, and may have messages", session.ErrUnavailable, stallTimeout))
 		}
@@ -330,7 +330,9 @@ func (t *transfer) deleteEntry() {
 		case t.markerKey == "":
 			t.finish()
 		case t.isResumed && o.listingCount > 0:
-			o.unfencedTransfers = append(o.unfencedTransfers, t)
+			// The message is delivered, and must not keep the writer from the ranges that work.
+			t.reserveBytes(-t.reservedBytes)
+			o.unfencedTransfers, o.progressTime = append(o.unfencedTransfers, t), o.config.Loop.Now()
 		default:
 			t.deleteKey(t.markerKey, t.finish)
 		}

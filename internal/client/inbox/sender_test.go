@@ -7,6 +7,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // A view may skip every version between a call's message and a receipt.
@@ -33,4 +34,13 @@ func TestCallTakesOnlyTheReceiptOfItsMessage(t *testing.T) {
 		sender.checkReply(view.Item{Key: ack.Key, Value: ack.Value, Found: true, Version: test.receiptVersion})
 		require.Equal(t, 1, finishCount, name)
 	}
+}
+
+func TestCallOutlastsARewriteOfItsMessage(t *testing.T) {
+	message, err := NewOutgoing("{shop}", "order", nil, SendOptions{})
+	require.NoError(t, err)
+	waiting := &replyWait{version: record.Version{Generation: 3, Counter: 1}, finish: func(_ []byte, cause error) { err = cause }}
+	sender := &Sender{calls: map[string][]*replyWait{message.Key: {waiting}}}
+	sender.checkReply(view.Item{Key: message.Key, Value: message.value, Found: true, Version: record.Version{Generation: 4, Counter: 1}})
+	knownissue.Expect(t, errNoReceipt.Error(), func(t require.TestingT) { require.NoError(t, err) })
 }

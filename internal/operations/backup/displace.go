@@ -89,9 +89,9 @@ func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry
 		if err != nil {
 			return err
 		}
-		for key, refused := range refusedStates {
-			if current, isOwned := states[key]; isOwned && (current.owner != refused.owner || current.digest != refused.digest) {
-				return fmt.Errorf("key %q was changed meanwhile: stop the process that writes it", key)
+		if refusedStates != nil {
+			if entries, err = d.filterUnchangedEntries(ctx, entries, refusedStates, states); err != nil {
+				return err
 			}
 		}
 		if refusedStates, err = d.writeCheckedEntries(ctx, entries, adoptions, owners, states); err != nil || len(refusedStates) == 0 {
@@ -103,6 +103,19 @@ func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry
 		}
 		d.minReadTime = time.Now()
 	}
+}
+
+// filterUnchangedEntries returns the refused deletes whose keys still have their owner and value. It fails if another key has an owner or a value,
+// which may have followed a saved attempt of the delete.
+func (d *clusterDestination) filterUnchangedEntries(ctx context.Context, entries []Entry, refused, current map[string]displacedState) ([]Entry, error) {
+	err := d.readEntries(ctx, entries, func(entry Entry, existing ringkv.Item, _ record.Header) error {
+		state, isOwned := current[entry.Key]
+		if isOwned && (state.owner != refused[entry.Key].owner || state.digest != refused[entry.Key].digest) || !isOwned && existing.Found {
+			return fmt.Errorf("key %q was changed meanwhile: stop the process that writes it", entry.Key)
+		}
+		return nil
+	})
+	return slices.DeleteFunc(entries, func(entry Entry) bool { return current[entry.Key].owner == "" }), err
 }
 
 // writeCheckedEntries follows the first check of owners. It returns the states of the keys that have refused their deletes.

@@ -41,13 +41,17 @@ func waitUntilDisconnected(t *testing.T, destination *clusterDestination, name s
 func TestDeleteIsRepeatedOnlyAfterACopyOfTheCheckedValue(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := ringkvtest.Start(t, ringkvtest.Config{}), t.Context()
-	for _, laterValue := range []string{"checked", "changed"} {
+	for _, laterValue := range []string{"checked", "changed", "released"} {
 		destination := connectDestination(t, cluster, DestinationConfig{TakesIdleKeys: true})
 		deletes := []Entry{{Key: "key/" + laterValue, IsAbsent: true}}
 		saveValue := func(value string) {
 			zone, err := destination.Client.OpenWriter(ctx, "zone")
 			require.NoError(t, err)
-			_, err = zone.Put(ctx, deletes[0].Key, []byte(value))
+			if value == "released" {
+				_, err = zone.Release(ctx, deletes[0].Key, []byte(value))
+			} else {
+				_, err = zone.Put(ctx, deletes[0].Key, []byte(value))
+			}
 			require.NoError(t, err)
 			require.NoError(t, zone.Close())
 			waitUntilDisconnected(t, destination, "zone")
@@ -74,7 +78,7 @@ func TestDeleteIsRepeatedOnlyAfterACopyOfTheCheckedValue(t *testing.T) {
 		destination.minReadTime = time.Now()
 		items, _, err := destination.readKeys(ctx, []string{deletes[0].Key})
 		require.NoError(t, err)
-		require.Equal(t, laterValue == "changed", items[0].Found)
+		require.Equal(t, laterValue != "checked", items[0].Found)
 	}
 }
 

@@ -251,6 +251,10 @@ func (collectingDestination) ListMarkers(context.Context) ([]backup.Marker, erro
 func (collectingDestination) WriteMarker(context.Context, backup.Marker) error     { return nil }
 func (collectingDestination) DeleteMarker(context.Context, string) error           { return nil }
 
+func (collectingDestination) ListChanges(context.Context, []backup.Entry) ([]backup.Change, error) {
+	return nil, nil
+}
+
 func (d collectingDestination) WriteEntries(_ context.Context, entries []backup.Entry) error {
 	for _, entry := range entries {
 		d.entries[entry.Key] = entry

@@ -94,6 +94,7 @@ func TestAdopterKeepsAMarkerUntilItsRangeIsFenced(t *testing.T) {
 		require.True(s.t, s.RunUntil(time.Minute, func() bool { return s.countVoters(inbox.GetKey(payee, "o1"), 0) == 3 }), "the delivery")
 		s.advanceTime(time.Second)
 		require.Contains(s.t, e.findOutboxKey(func(record.Writer) bool { return true }), ring.GetTag(payee), "the marker")
+		require.Zero(s.t, adopter.client.dispatcher.GetStats().PendingBytes, "the delivered message counts against the adopter")
 
 		s.Heal()
 		require.True(s.t, s.RunUntil(time.Minute, adopter.mailbox.Outbox.IsIdle), "the end of the transfer")

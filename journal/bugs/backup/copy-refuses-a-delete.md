@@ -12,3 +12,6 @@ Accepting any version with counter 1 was rejected: a returned owner's first writ
 **Cost.** A page with such a key waits for one more current read and check.
 
 **Test.** `TestDeleteIsRepeatedOnlyAfterACopyOfTheCheckedValue`.
+
+**A regression,** found by the tester of this fix, a model. The repetition compared only keys with an owner. After a lost reply it so deleted a value without one that had followed its saved attempt (11 of 12 rounds).
+It now fails for such a value, and omits a key that is absent. The test has a released value.

@@ -9,6 +9,8 @@ and deleted each marker at once. A fence otherwise reaches a range from the cont
 
 **Fix.** A transfer that a listing has found deletes its marker only once no listing is incomplete. The script then applies each payment once.
 
-**Cost.** The message is delivered as soon as before. While a range is down, those markers stay, and each counts 2 KiB and its body against the adopter's pending bytes.
+**Cost.** The message is delivered as soon as before. While a range is down, those markers stay, at most one for each adopted entry.
+
+**A regression,** found by the tester of this fix, a model: the waiting transfers kept their bodies reserved, so an adopter of 27 MB got `OVERLOADED` for healthy ranges. They now release them.
 
 **Test.** `TestAdopterKeepsAMarkerUntilItsRangeIsFenced`, which fails without the fix. The random simulations have adoptions and partitions, and had not found it.

@@ -18,3 +18,5 @@ Two rules were weighed, and neither was built. The least TTL of a quorum would b
 **Left.** `Create` still gets `ErrExists` in that time. It returns the item, which a read can also show, and loses nothing.
 
 **Test.** `TestSendReplacesAMessageWhoseDeadlineHasPassed`, which fails without the fix. `TestSendAfterADeadlineIsDeliveredDespiteALateVoter` is expected to fail.
+
+**Open, from the fix of `Call`.** A duplicate sender can rewrite a pending message in a new generation. With agents of 0.5 and 0.6 on one ID, 0.01 to 0.2% of calls so ended as unknown, and none of 73,000 with only 0.6. That is safer than another message's reply, so the fix stays.
