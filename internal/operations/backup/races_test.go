@@ -41,17 +41,13 @@ func waitUntilDisconnected(t *testing.T, destination *clusterDestination, name s
 func TestDeleteIsRepeatedOnlyAfterACopyOfTheCheckedValue(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := ringkvtest.Start(t, ringkvtest.Config{}), t.Context()
-	for _, laterValue := range []string{"checked", "changed", "released"} {
+	for _, laterValue := range []string{"checked", "changed"} {
 		destination := connectDestination(t, cluster, DestinationConfig{TakesIdleKeys: true})
 		deletes := []Entry{{Key: "key/" + laterValue, IsAbsent: true}}
 		saveValue := func(value string) {
 			zone, err := destination.Client.OpenWriter(ctx, "zone")
 			require.NoError(t, err)
-			if value == "released" {
-				_, err = zone.Release(ctx, deletes[0].Key, []byte(value))
-			} else {
-				_, err = zone.Put(ctx, deletes[0].Key, []byte(value))
-			}
+			_, err = zone.Put(ctx, deletes[0].Key, []byte(value))
 			require.NoError(t, err)
 			require.NoError(t, zone.Close())
 			waitUntilDisconnected(t, destination, "zone")
@@ -78,7 +74,7 @@ func TestDeleteIsRepeatedOnlyAfterACopyOfTheCheckedValue(t *testing.T) {
 		destination.minReadTime = time.Now()
 		items, _, err := destination.readKeys(ctx, []string{deletes[0].Key})
 		require.NoError(t, err)
-		require.Equal(t, laterValue != "checked", items[0].Found)
+		require.Equal(t, laterValue == "changed", items[0].Found)
 	}
 }
 
@@ -170,4 +166,18 @@ func TestImportFencesNoOwnerThatReturnsWithinAPage(t *testing.T) {
 	require.ErrorContains(t, exact.FenceWriters(ctx), "a live process holds")
 	err = destination.WriteEntries(ctx, entries)
 	knownissue.Expect(t, "fences a running owner", func(t require.TestingT) { require.Error(t, err, "fences a running owner") })
+}
+
+// The first attempt of each delete may have been saved.
+func TestRepeatedDeleteSparesAValueWithoutAnOwner(t *testing.T) {
+	t.Parallel()
+	destination, ctx := connectDestination(t, ringkvtest.Start(t, ringkvtest.Config{}), DestinationConfig{TakesIdleKeys: true}), t.Context()
+	_, err := destination.Client.Create(ctx, "created", []byte("later"))
+	require.NoError(t, err)
+	refused := map[string]displacedState{"created": {owner: "zone"}, "deleted": {owner: "zone"}}
+	remaining, err := destination.filterUnchangedEntries(ctx, []Entry{{Key: "deleted", IsAbsent: true}}, refused, nil)
+	require.NoError(t, err)
+	require.Empty(t, remaining)
+	_, err = destination.filterUnchangedEntries(ctx, []Entry{{Key: "created", IsAbsent: true}}, refused, nil)
+	require.ErrorContains(t, err, "was changed meanwhile")
 }

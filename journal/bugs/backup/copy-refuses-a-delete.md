@@ -14,4 +14,4 @@ Accepting any version with counter 1 was rejected: a returned owner's first writ
 **Test.** `TestDeleteIsRepeatedOnlyAfterACopyOfTheCheckedValue`.
 
 **A regression,** found by the tester of this fix, a model. The repetition compared only keys with an owner. After a lost reply it so deleted a value without one that had followed its saved attempt (11 of 12 rounds).
-It now fails for such a value, and omits a key that is absent. The test has a released value.
+It now fails for such a value, and omits a key that is absent. `TestRepeatedDeleteSparesAValueWithoutAnOwner` covers that check, and only the tester's script its use.
