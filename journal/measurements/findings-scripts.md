@@ -17,6 +17,10 @@ The control of every copy that has one passed. Of the other controls, only 56 of
 
 `no-alert-for-node-with-hung-disk` passes when it asks Prometheus. Its own evaluator cannot parse the rule's `by (job)`, so without Prometheus it fails, on 0.5 too.
 
+**All of them ran again on `be11e0b0`,** without controls. 315 passed, the six that need idle CPUs included, although 100 of the 400 views of `views-keep-moving-after-outage` were stale at its end.
+The five limits and the three failures below repeated, and [two scripts of full disks](../bugs/storage/log-fills-a-disk-of-the-sizing-rule.md) failed.
+A reviewer, a model, accepted 37 of the 42 copies, and made the other five stricter before that run.
+
 ## Failures
 
 Each has a row in the [known issues](../../docs/known-issues.md).

@@ -376,7 +376,8 @@ func TestGarbageCountsAsRoomForFurtherValues(t *testing.T) {
 }
 
 // A move of such a value logs more than its bytes.
-func TestOverwritesOfSmallValuesFitADiskOfTheSizingRule(t *testing.T) {
+// countWritesUntilFull overwrites small values on a disk of the sizing rule, and pauses for pause after each 200. It returns -1 if the disk never fills.
+func countWritesUntilFull(t *testing.T, pause time.Duration) int {
 	const segmentBytes, keyCount, keyBytes, valueBytes = 64 << 10, 12_000, 30, 40
 	h := startHarness(t, 1, Config{SegmentBytes: segmentBytes, LogRetentionBytes: segmentBytes})
 	h.disk.SetCapacity(keyCount*3/4*(2*valueBytes+160+4*keyBytes) + 17*segmentBytes)
@@ -386,10 +387,22 @@ func TestOverwritesOfSmallValuesFitADiskOfTheSizingRule(t *testing.T) {
 		if count >= keyCount {
 			number = random.IntN(keyCount)
 		}
-		require.False(t, h.store.IsDiskFull(), "write %d", count)
+		if h.store.IsDiskFull() {
+			return count
+		}
 		if h.overwriteValue(fmt.Sprintf("%0*d", keyBytes, number), valueBytes); count%200 == 0 {
 			h.waitUntilDurable()
-			h.world.RunFor(20 * time.Millisecond)
+			h.world.RunFor(pause)
 		}
 	}
+	return -1
+}
+
+func TestOverwritesOfSmallValuesFitADiskOfTheSizingRule(t *testing.T) {
+	require.Equal(t, -1, countWritesUntilFull(t, 20*time.Millisecond), "the write that fills the disk")
+}
+
+func TestOverwritesThatOutpaceTheCleanerFitADiskOfTheSizingRule(t *testing.T) {
+	writeCount := countWritesUntilFull(t, 0)
+	knownissue.Expect(t, "fills the disk", func(t require.TestingT) { require.Equal(t, -1, writeCount, "the write that fills the disk") })
 }

@@ -77,7 +77,7 @@ type Entry struct {
 	TTL time.Duration
 	// Lineage has the names that have lost the key, and the one that has released it.
 	Lineage record.Lineage
-	// keepsValue marks an absent entry of an import that deletes no surplus key. Its write leaves any value of the key.
+	// keepsValue marks an absent entry of a whole cluster's backup, in an import that deletes no surplus key. Its write leaves any value of the key.
 	keepsValue bool
 	// isTombstone marks a deleted key of a cut, which is there only for its Lineage. An import neither counts nor deletes it.
 	isTombstone bool

@@ -137,7 +137,8 @@ func (s pageSource) visitSelectedEntries(
 		entries, tombstones := splitTombstones(entries)
 		for index := range entries {
 			entry := &entries[index]
-			if entry.keepsValue = entry.IsAbsent && config.Surplus != DeleteSurplus; config.IsReleased {
+			// An absent entry of a recovery's file is a delete.
+			if entry.keepsValue = entry.IsAbsent && !s.isPartial && config.Surplus != DeleteSurplus; config.IsReleased {
 				entry.removeOwner()
 			}
 		}

@@ -12,3 +12,6 @@ A key that still has no value gets its owner back. That write has `IfAbsent`, so
 **Cost.** Two more reads of each such key. The printed number of keys includes the omitted entries.
 
 **Test.** `TestValueOfAKeyThatWasAbsentInTheBackupIsSurplus`.
+
+**A regression,** found by the full tests, which the fixer and the tester of this fix had not run. `recover` deletes its withheld keys by importing a file of absent entries, so it kept them and reported their deletion.
+The rule now omits the files of a recovery and of `export --node`. `TestRecoveryFromASnapshotRevivesNoKeyAndSavesTheLaterWrites` covers that.

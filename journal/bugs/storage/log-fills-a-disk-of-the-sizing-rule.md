@@ -12,3 +12,6 @@ Unless the disk is full, the cleaner leaves a segment whose moves would log more
 
 **Tests.** `TestOverwritesOfSmallValuesFitADiskOfTheSizingRule`, and `TestRetainedLogFitsInItsShareOfTheSizingRule`, which now has a disk of the rule's size: on a larger one, the log may keep more.
 Two older tests relied on the waste to have a full disk. `TestDiskWithoutSpaceForLargerCheckpointsIsCleaned` now fills it before the retained log has yielded, and `TestFullDiskRefusesNewKeysAndKeepsItsReserve` fills it again before its crash.
+
+**Partly open.** On a machine with a load average of 40 to 90, the small overwrites filled all three disks in 1 of 2 runs, and a node that returned after 25 s filled its own in 3 of 3. Both had passed on a quieter one.
+That the cleaner falls behind is a guess: neither was traced. `TestOverwritesThatOutpaceTheCleanerFitADiskOfTheSizingRule` shows it for a burst, and is expected to fail.
