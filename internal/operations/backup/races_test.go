@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"io"
+	"log/slog"
 	"net"
 	"testing"
 	"time"
@@ -180,4 +181,29 @@ func TestRepeatedDeleteSparesAValueWithoutAnOwner(t *testing.T) {
 	require.Empty(t, remaining)
 	_, err = destination.filterUnchangedEntries(ctx, []Entry{{Key: "created", IsAbsent: true}}, refused, nil)
 	require.ErrorContains(t, err, "was changed meanwhile")
+}
+
+func TestRunOfAKnownNameWorksBesideAFullNameTable(t *testing.T) {
+	t.Parallel()
+	destination := connectDestination(t, ringkvtest.Start(t, ringkvtest.Config{}), DestinationConfig{ReleasingName: "zone"})
+	// A full table answers the open of a new name in this way.
+	destination.writers[destination.markerName] = func() (*ringkv.Writer, error) { return nil, ringkv.ErrTooLarge }
+	run := markedRun{Marker: newMarker("event/", "", true), destination: destination, timeout: time.Minute, logger: slog.New(slog.DiscardHandler)}
+	err := run.execute(t.Context(), func() error { return nil })
+	delete(destination.writers, destination.markerName)
+	knownissue.Expect(t, ringkv.ErrTooLarge.Error(), func(t require.TestingT) { require.NoError(t, err) })
+}
+
+func TestRepeatedMergeReleasesAKeyOfItsKilledAttempt(t *testing.T) {
+	t.Parallel()
+	destination, ctx := connectDestination(t, ringkvtest.Start(t, ringkvtest.Config{}), DestinationConfig{IsForced: true}), t.Context()
+	killed, err := destination.Client.OpenWriter(ctx, releasingWriterName+"-0123456789abcdef")
+	require.NoError(t, err)
+	_, err = killed.Put(ctx, "item", []byte("bought"))
+	require.NoError(t, err)
+	require.NoError(t, killed.Close())
+	destination.minReadTime = time.Now()
+	entries, err := omitSurplusKeys(ctx, destination, []Entry{{Key: "item", IsAbsent: true, keepsValue: true}})
+	require.NoError(t, err)
+	knownissue.Expect(t, "the key is omitted", func(t require.TestingT) { require.Len(t, entries, 1, "the key is omitted") })
 }

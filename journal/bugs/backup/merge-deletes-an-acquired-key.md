@@ -15,3 +15,10 @@ A key that still has no value gets its owner back. That write has `IfAbsent`, so
 
 **A regression,** found by the full tests, which the fixer and the tester of this fix had not run. `recover` deletes its withheld keys by importing a file of absent entries, so it kept them and reported their deletion.
 The rule now omits the files of a recovery and of `export --node`. `TestRecoveryFromASnapshotRevivesNoKeyAndSavesTheLaterWrites` covers that.
+
+**Open,** both found by the last tester, a model, and both new with this change. Neither fix was tried.
+
+| bug | fix to try |
+|---|---|
+| A merge that is killed between its forced acquisition and its release keeps the key, since its repetition omits each key with a value | Omit no key whose owner is an import's name |
+| The marker's own name cannot be opened in a full table of names, which fails `delete --prefix --writer NAME` | Write the marker under that name then |
