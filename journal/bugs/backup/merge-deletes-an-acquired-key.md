@@ -22,3 +22,6 @@ The rule now omits the files of a recovery and of `export --node`. `TestRecovery
 |---|---|
 | A merge that is killed between its forced acquisition and its release keeps the key, since its repetition omits each key with a value | Omit no key whose owner is an import's name |
 | The marker's own name cannot be opened in a full table of names, which fails `delete --prefix --writer NAME` | Write the marker under that name then |
+
+**Open for `export --node`,** as in 0.5, since the fix of that regression omits its files too. The last tester showed it on real processes. Keeping the value for every entry with an owner would instead revive a key that a recovery's
+`newer.backup` has as deleted and then acquired. The two kinds of file have the same header, so the fix to try is a flag in it.
